@@ -150,11 +150,14 @@ func TestSavedPlaceholderKeepsConfiguredVMAway(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	// The next start has no store, as the first after an upgrade.
+	nodes.killNode("rack1")
 	requireNoError(t, os.RemoveAll(nodes.getStoreDirectory()))
 	nodes.writeFile(fmt.Sprintf("rack1.sock.vms/1-100-%012x.json", uint64(getGuestMAC(1))),
 		fmt.Sprintf(`{"rack": 1, "vni": 100, "mac": "%v", "ip": "255.255.255.255", "inactive": true, "state": "inactive"}`, getGuestMAC(1)))
-	for range 2 {
-		nodes.killNode("rack1")
+	for restartCount := range 2 {
+		if restartCount > 0 {
+			nodes.killNode("rack1")
+		}
 		nodes.startNode("rack", "rack1", fmt.Sprintf(`
 listen: HOST:1900
 racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}],

@@ -161,4 +161,5 @@ type missingDisk struct{ err error }
 func (missingDisk) ReadFile(vmstore.FileIndex) ([]byte, error)          { return nil, nil }
 func (disk missingDisk) ExtendFile(vmstore.FileIndex, int) error        { return disk.err }
 func (disk missingDisk) WriteFile(vmstore.FileIndex, int, []byte) error { return disk.err }
+func (missingDisk) GetFileSize(vmstore.FileIndex) int                   { return 0 }
 func (missingDisk) Close()                                              {}

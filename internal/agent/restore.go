@@ -3,6 +3,7 @@ package agent
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,9 +29,10 @@ func (agent *Agent) restoreVMs(records map[string][]byte) (configuredCount int) 
 		}
 	}
 	var withoutIdentity []*decodedRecord
-	for key, value := range records {
+	// The order of the announcements is reproducible.
+	for _, key := range slices.Sorted(maps.Keys(records)) {
 		var record decodedRecord
-		switch err := json.Unmarshal(value, &record); {
+		switch err := json.Unmarshal(records[key], &record); {
 		case err != nil:
 			agent.logger.Error("cannot read the record of a VM; attach it again", "key", key, "error", err)
 		case record.Detached != nil:

@@ -82,6 +82,22 @@ func (m *lifecycleModel) checkDurablePorts(vm *modelVM) {
 	}
 }
 
+// checkRestoredPorts requires that a new process has exactly the ports that the successful calls have left, and that only those
+// without a device have failed.
+func (m *lifecycleModel) checkRestoredPorts(machine *modelMachine) {
+	for _, vm := range slices.Concat(m.vms, m.neighbors) {
+		for _, id := range modelRacks {
+			if m.getMachine(id) != machine {
+				continue
+			}
+			status, err := m.findHost(id).GetVM(id, getKey(vm.VM))
+			if port := vm.ports[id]; (port == nil) != (err != nil) || port != nil && port.hasFailed != (status.State == node.VMFailed) {
+				m.tb.Fatalf("%v: rack %d has restored %+v with error %v, expected %+v\n%s", getKey(vm.VM), id, status, err, port, strings.Join(m.events, "\n"))
+			}
+		}
+	}
+}
+
 // checkConvergence requires that a running VM is durable in its rack alone, and that every table agrees.
 func (m *lifecycleModel) checkConvergence(vm *modelVM) {
 	expected := fabric.NoRack
@@ -113,22 +129,24 @@ func (m *lifecycleModel) checkDelivery() {
 	var sent []string
 	for _, neighbor := range m.neighbors {
 		id := neighbor.current.rack
-		sent = append(sent, fmt.Sprint("from rack ", id))
+		sent = append(sent, fmt.Sprint(m.now, " from rack ", id))
 		for _, vm := range m.vms {
 			if vm.VNI == neighbor.VNI {
 				frame := append(packet.AppendUDP(nil, &packet.UDP{SourceMAC: neighbor.MAC, DestinationMAC: vm.MAC}), payloadPrefix+sent[len(sent)-1]...)
-				m.wakeRackHost(id).HandlePortFrame(m.now, m.now, id, getKey(neighbor.VM), frame)
+				m.sendFrame(neighbor.current, frame)
 			}
 		}
 	}
 	m.runModel(100 * time.Millisecond)
 	for _, vm := range m.vms {
 		for _, port := range m.listPorts(vm) {
+			// A new guest may get a frame that a switch has held since the previous check.
 			slices.Sort(port.payloads)
-			if vm.VNI != modelVNIs[0] && len(port.payloads) > 0 || vm.VNI == modelVNIs[0] && port == vm.current && !slices.Equal(port.payloads, sent) {
+			hasDuplicate := len(slices.Compact(slices.Clone(port.payloads))) < len(port.payloads)
+			isComplete := !slices.ContainsFunc(sent, func(payload string) bool { return !slices.Contains(port.payloads, payload) })
+			if vm.VNI != modelVNIs[0] && len(port.payloads) > 0 || vm.VNI == modelVNIs[0] && port == vm.current && (hasDuplicate || !isComplete) {
 				m.failModel(vm, "the port in rack %d has received %q, after VNI %d has sent %q", port.rack, port.payloads, modelVNIs[0], sent)
 			}
-			port.payloads = nil
 		}
 	}
 }

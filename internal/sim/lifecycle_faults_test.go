@@ -1,15 +1,16 @@
 package sim
 
 import (
-	"cmp"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/agent/agenttest"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/packet"
 )
 
 type modelFault struct {
@@ -62,7 +63,7 @@ func (m *lifecycleModel) injectFault() {
 		m.pauseNode(target.Host)
 		undo = func() { m.resumeNode(target.Host) }
 	case name == "restart" && isRunning:
-		undo = m.stopRackProcess(target.Host)
+		undo = m.stopRackProcess(m.getMachine(target.ID), m.random.IntN(2) == 0)
 	case name == "switch restart":
 		switches = slices.DeleteFunc(switches, func(stopped topology.Node) bool { return m.hosts[stopped.ID].process == nil })
 		m.killNodes(switches...)
@@ -74,40 +75,62 @@ func (m *lifecycleModel) injectFault() {
 	m.faults = append(m.faults, modelFault{m.now.Add(duration), undo})
 }
 
-// stopRackProcess returns the function that starts the process again, with what the daemon saves.
-func (m *lifecycleModel) stopRackProcess(id topology.NodeID) (restart func()) {
-	var ports []*modelPort
-	var saved, deletions []rack.VMStatus
-	for _, vm := range slices.Concat(m.vms, m.neighbors) {
-		for _, port := range m.listPorts(vm) {
-			if m.layout.GetRack(port.rack).Host == id {
-				ports, saved = append(ports, port), append(saved, m.getStatus(port))
+// injectMachineFault starts a fault of a rack process's disk, or a reboot of its machine, that lasts from 0.1 to 5 s.
+func (m *lifecycleModel) injectMachineFault() {
+	machine, duration := m.machines[m.random.IntN(len(m.machines))], m.drawDuration(100*time.Millisecond, 5*time.Second)
+	fault, name := agenttest.DiskFault(m.random.IntN(int(agenttest.DiskFaultCount))), "reboot"
+	var undo func()
+	switch {
+	case fault == agenttest.Healthy && m.isRunning(machine):
+		undo = m.stopRackProcess(machine, true)
+		// The number of draws depends on the order of a map, so they have a generator of their own.
+		machine.disk.LosePower(rand.New(rand.NewPCG(m.random.Uint64(), 0)))
+		for _, port := range m.listMachinePorts(machine) {
+			if port.hasFailed, port.output = true, nil; port.vm.prepared == port {
+				port.vm.prepared = nil
 			}
+			port.device.Delete()
 		}
-	}
-	for _, deleted := range slices.Backward(m.deletions) {
-		isLater := func(other rack.VMStatus) bool { return other.Rack == deleted.Rack && other.VM == deleted.VM }
-		if m.members[id].workload.IsDeletionPending(deleted.Rack, getKey(deleted.VM)) && !slices.ContainsFunc(deletions, isLater) {
-			deletions = append(deletions, deleted)
+	case fault != agenttest.Healthy && machine.fault == agenttest.Healthy:
+		// A call is in doubt only if a stall begins between its two writes.
+		healthyWriteCount := m.random.IntN(4)
+		if fault == agenttest.Frozen || fault == agenttest.StalledSync {
+			healthyWriteCount = 0
 		}
+		machine.disk.SetFault(fault, healthyWriteCount)
+		machine.fault, name = fault, fmt.Sprint(fault, " disk")
+		undo = func() {
+			machine.disk.SetFault(agenttest.Healthy, 0)
+			machine.fault = agenttest.Healthy
+			m.runAgentTasks()
+		}
+	default:
+		return
 	}
-	m.killNode(id)
+	m.recordEvent("%s for %v at process %d", name, duration.Round(time.Millisecond), machine.id)
+	m.faults = append(m.faults, modelFault{m.now.Add(duration), undo})
+}
+
+// stopRackProcess returns the function that starts the process again.
+func (m *lifecycleModel) stopRackProcess(machine *modelMachine, isKilled bool) (restart func()) {
+	if m.runAgentTasks(); isKilled {
+		machine.process.Kill()
+	} else {
+		machine.process.Stop()
+	}
+	machine.process, machine.mayHaveLostChanges = nil, machine.mayHaveLostChanges || machine.fault != agenttest.Healthy
+	m.killNode(machine.id)
 	return func() {
-		m.startNode(id)
-		host := m.members[id].workload.Host
-		restore := func(status *rack.VMStatus, state node.VMState, port rack.Port) {
-			arrival := rack.Arrival{VM: status.VM, Sequence: status.Sequence, Revision: status.Revision, State: state, Port: port, IsRestored: true}
-			m.requireNoError(host.AddVM(m.now, status.Rack, arrival))
-		}
-		for _, deleted := range deletions {
-			restore(&deleted, "", nil)
-			m.requireNoError(host.DeleteVM(m.now, deleted.Rack, getKey(deleted.VM)))
-		}
-		for index, port := range ports {
-			if restore(&saved[index], cmp.Or(port.stateBeforeFailure, saved[index].State), port); port.stateBeforeFailure != "" {
-				host.FailVM(port.rack, getKey(port.vm.VM))
+		m.startNode(machine.id)
+		m.startAgent(machine)
+		m.members[machine.id].workload.AnnounceAll(m.now)
+		m.checkRestoredPorts(machine)
+		// The store may lack an activation by RARP, which the guest's next frame repeats.
+		for _, port := range m.listMachinePorts(machine) {
+			if machine.mayHaveLostChanges && port == port.vm.current && !port.vm.isSilent {
+				port.output = append(port.output, packet.AppendUDP(nil, &packet.UDP{SourceMAC: port.vm.MAC, DestinationMAC: m.neighbors[0].MAC}))
 			}
 		}
-		host.AnnounceAll(m.now)
+		machine.mayHaveLostChanges = false
 	}
 }

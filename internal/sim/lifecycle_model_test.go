@@ -7,8 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/agent"
+	"bilvane.example/evpn/internal/agent/agenttest"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
@@ -17,8 +21,8 @@ import (
 	"bilvane.example/evpn/internal/rack"
 )
 
-// The lifecycle model plays an orchestrator, its guests and the saved state of rack processes, against real racks,
-// switches and reflectors. This file has the calls, lifecycle_faults_test.go the faults, and
+// The lifecycle model plays an orchestrator and its guests against real VM agents, stores, racks, switches and
+// reflectors. This file has the calls, lifecycle_agents_test.go the agents, lifecycle_faults_test.go the faults, and
 // lifecycle_checks_test.go the requirements.
 
 var (
@@ -55,20 +59,27 @@ type modelVM struct {
 	stayIndexes map[topology.NodeID]int
 }
 
-// modelPort is one attachment of a VM. It implements rack.Port.
+// modelPort is one attachment of a VM.
 type modelPort struct {
 	vm     *modelVM
 	rack   fabric.RackID
+	device *agenttest.Device
 	output [][]byte
 	// payloads holds what the port has received from checkDelivery.
-	payloads []string
-	// stateBeforeFailure is set once the device has failed.
-	stateBeforeFailure node.VMState
+	payloads  []string
+	hasFailed bool
 	// disagreesSince is when the port became durable without its address, or zero.
 	disagreesSince fabric.Instant
 }
 
-func (port *modelPort) WriteFrame(frame []byte) error {
+func (port *modelPort) getName() admin.VMName {
+	return admin.VMName{Rack: port.rack, VNI: port.vm.VNI, MAC: port.vm.MAC}
+}
+
+// isUsable is false once the port is detached or its device has failed.
+func (port *modelPort) isUsable() bool { return port.vm.ports[port.rack] == port && !port.hasFailed }
+
+func (port *modelPort) receiveFrame(frame []byte) {
 	vm := port.vm
 	if _, payload, isFound := strings.Cut(string(frame), payloadPrefix); isFound {
 		port.payloads = append(port.payloads, payload)
@@ -76,7 +87,6 @@ func (port *modelPort) WriteFrame(frame []byte) error {
 	if arp, _ := packet.DecodeARP(frame); port == vm.current && !vm.isSilent && arp.Operation == packet.ARPRequest && arp.TargetIP == vm.IP {
 		port.output = append(port.output, packet.AppendARPReply(nil, &arp, vm.MAC))
 	}
-	return nil
 }
 
 type lifecycleModel struct {
@@ -86,9 +96,10 @@ type lifecycleModel struct {
 	vms     []*modelVM
 	// neighbors stay in their rack, and send to the VMs.
 	neighbors []*modelVM
-	// deletions holds the deleted VMs that a restarted rack process may have to announce.
-	deletions []rack.VMStatus
-	faults    []modelFault
+	machines  []*modelMachine
+	// observeEffect is that of the running callAgent, or nil.
+	observeEffect func()
+	faults        []modelFault
 	// lossCount counts the faults that lose datagrams at random.
 	lossCount int
 	// collectsTombstones means that a returning rack can outlast the memory of a later stay.
@@ -103,6 +114,7 @@ func startLifecycleModel(t *testing.T, seed int) *lifecycleModel {
 	m.script = startScenarioScript(t, fmt.Appendf(nil, `{seed: %d, topology: {sites: 2, reflectors_per_site: 1, switches: 8, racks: 4, links_per_rack: [2, 2],
 		segments: 1, vms: 4, site_rtt: 10ms, segment_hold_down: 1s%s}}`, seed, timers))
 	m.routers = m.listRouters()
+	m.startMachines()
 	for _, vni := range modelVNIs {
 		for index := range 3 {
 			vm := &modelVM{VM: newVM(vni, index, index > 0), isSilent: index == 2}
@@ -119,7 +131,7 @@ func startLifecycleModel(t *testing.T, seed int) *lifecycleModel {
 		vm.ports, vm.stayIndexes = map[fabric.RackID]*modelPort{}, map[topology.NodeID]int{}
 	}
 	for index, neighbor := range m.neighbors {
-		m.runGuest(m.attachPort(neighbor, modelRacks[index], ""))
+		m.attachPort(neighbor, modelRacks[index], false)
 	}
 	return m
 }
@@ -156,38 +168,44 @@ func (m *lifecycleModel) listPorts(vm *modelVM) (ports []*modelPort) {
 	return ports
 }
 
-// attachPort replaces any port of vm in the rack, as an attach with a higher sequence number does.
-func (m *lifecycleModel) attachPort(vm *modelVM, id fabric.RackID, state node.VMState) *modelPort {
-	if previous := vm.ports[id]; previous != nil {
-		m.detachPort(previous, true)
-	}
-	port := &modelPort{vm: vm, rack: id}
-	arrival := rack.Arrival{VM: vm.VM, Port: port, State: state}
-	if vm.IsManaged {
-		vm.sequence++
-		arrival.Sequence = vm.sequence
-	}
-	m.recordEvent("%v: attach in rack %d, sequence %d %s", getKey(vm.VM), id, arrival.Sequence, state)
-	m.requireNoError(m.wakeRackHost(id).AddVM(m.now, id, arrival))
-	vm.ports[id] = port
-	return port
-}
-
-func (m *lifecycleModel) detachPort(port *modelPort, isMigration bool) {
-	vm, status, host := port.vm, m.getStatus(port), m.wakeRackHost(port.rack)
-	m.recordEvent("%v: detach the %s port in rack %d, migration %t", getKey(vm.VM), status.State, port.rack, isMigration)
-	if delete(vm.ports, port.rack); vm.prepared == port {
-		vm.prepared = nil
-	}
-	if isMigration {
-		_, err := host.RemoveVM(port.rack, getKey(vm.VM))
-		m.requireNoError(err)
+// attachPort replaces any port of vm in the rack. The guest runs there as soon as the agent has the device, unless isInactive is set.
+func (m *lifecycleModel) attachPort(vm *modelVM, id fabric.RackID, isInactive bool) {
+	if previous := vm.ports[id]; previous != nil && !m.detachPort(previous, true) {
 		return
 	}
-	m.requireNoError(host.DeleteVM(m.now, port.rack, getKey(vm.VM)))
-	if vm.IsManaged && status.State != node.VMInactive && status.State != node.VMSuperseded {
-		m.deletions = append(m.deletions, status)
+	machine, port := m.getMachine(id), &modelPort{vm: vm, rack: id}
+	request := admin.VM{Rack: id, VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged, IsInactive: isInactive, TAP: fmt.Sprint(port.getName())}
+	if port.device = machine.devices.CreateDevice(request.TAP, port.receiveFrame); vm.IsManaged {
+		vm.sequence++
+		request.Sequence = vm.sequence
 	}
+	m.recordEvent("%v: attach in rack %d, sequence %d, inactive %t", getKey(vm.VM), id, request.Sequence, isInactive)
+	callAgent(m, port, (*agent.Agent).AttachVM, request, func() {
+		if vm.ports[id] == port || !port.device.IsWatched() {
+			return
+		}
+		if vm.ports[id] = port; isInactive {
+			vm.prepared = port
+		} else {
+			m.runGuest(port)
+		}
+	})
+}
+
+func (m *lifecycleModel) detachPort(port *modelPort, isMigration bool) (hasSucceeded bool) {
+	vm := port.vm
+	m.recordEvent("%v: detach the %s port in rack %d, migration %t", getKey(vm.VM), m.getStatus(port).State, port.rack, isMigration)
+	return callAgent(m, port, (*agent.Agent).DetachVM, admin.DetachRequest{VMName: port.getName(), IsMigration: isMigration}, func() {
+		if _, err := m.findHost(port.rack).GetVM(port.rack, getKey(vm.VM)); err == nil || vm.ports[port.rack] != port {
+			return
+		}
+		if delete(vm.ports, port.rack); vm.prepared == port {
+			vm.prepared = nil
+		}
+		if vm.current == port && !isMigration {
+			vm.current, vm.stays = nil, append(vm.stays, fabric.NoRack)
+		}
+	})
 }
 
 // runGuest moves the guest to port, where it announces itself.
@@ -198,19 +216,36 @@ func (m *lifecycleModel) runGuest(port *modelPort) {
 		vm.current.output = nil
 	}
 	if vm.current, vm.movedAt, vm.stays = port, m.now, append(vm.stays, port.rack); !vm.isSilent {
-		m.wakeRackHost(port.rack).HandlePortFrame(m.now, m.now, port.rack, getKey(vm.VM), packet.AppendRARP(nil, vm.MAC))
+		m.sendFrame(port, packet.AppendRARP(nil, vm.MAC))
 	}
+}
+
+func (m *lifecycleModel) sendFrame(port *modelPort, frame []byte) {
+	m.wakeRackHost(port.rack)
+	port.device.SendFrame(m.now, frame)
+	m.runAgentTasks()
 }
 
 func (m *lifecycleModel) activatePort(port *modelPort) {
 	if port.vm.isSilent || m.random.IntN(2) == 0 {
 		m.recordEvent("%v: activate the %s port in rack %d", getKey(port.vm.VM), m.getStatus(port).State, port.rack)
-		m.requireNoError(m.wakeRackHost(port.rack).ActivateVM(m.now, port.rack, getKey(port.vm.VM)))
+		if !callAgent(m, port, (*agent.Agent).ActivateVM, port.getName(), func() {}) {
+			return
+		}
 	}
 	if port.vm.prepared == port {
 		port.vm.prepared = nil
 	}
 	m.runGuest(port)
+}
+
+// restartGuest attaches a guest again that a reboot or a failed call has left without a port.
+func (m *lifecycleModel) restartGuest(vm *modelVM) {
+	if port := vm.current; port != nil && !port.isUsable() && m.findHost(port.rack) != nil {
+		if vm.prepared == nil || m.findHost(vm.prepared.rack) != nil && m.detachPort(vm.prepared, false) {
+			m.attachPort(vm, port.rack, false)
+		}
+	}
 }
 
 // makeRandomCall does nothing if the call that it draws does not apply.
@@ -222,14 +257,17 @@ func (m *lifecycleModel) makeRandomCall() {
 	}
 	isAbandoned := port != nil && port != vm.current
 	switch {
+	case vm.current != nil && !vm.current.isUsable() && m.findHost(vm.current.rack) != nil:
+		m.restartGuest(vm)
 	case vm.prepared != nil && port == vm.prepared && call < 8:
 		m.activatePort(port)
 	case isAbandoned && call < 3:
 		m.detachPort(port, false)
-	case isAbandoned && call < 5 && port != vm.prepared && port.stateBeforeFailure == "":
-		port.stateBeforeFailure = m.getStatus(port).State
-		m.recordEvent("%v: the device of the %s port in rack %d fails", getKey(vm.VM), port.stateBeforeFailure, id)
-		m.wakeRackHost(id).FailVM(id, getKey(vm.VM))
+	case isAbandoned && call < 5 && port != vm.prepared && !port.hasFailed:
+		m.recordEvent("%v: the device of the %s port in rack %d fails", getKey(vm.VM), m.getStatus(port).State, id)
+		m.wakeRackHost(id)
+		port.hasFailed = true
+		port.device.Delete()
 	case vm.prepared != nil:
 	case isAbandoned && call < 8 && m.getStatus(port).State == node.VMSuperseded && m.isAcknowledged(vm):
 		m.activatePort(port)
@@ -237,21 +275,21 @@ func (m *lifecycleModel) makeRandomCall() {
 		m.deleteVM(vm)
 	case port != nil && port == vm.current && call < 4:
 		m.recordEvent("%v: repeat the activation in rack %d", getKey(vm.VM), id)
-		m.requireNoError(m.wakeRackHost(id).ActivateVM(m.now, id, getKey(vm.VM)))
+		callAgent(m, port, (*agent.Agent).ActivateVM, port.getName(), func() {})
 	case call%3 == 0 && vm.current != nil && port != vm.current:
-		vm.prepared = m.attachPort(vm, id, node.VMInactive)
+		m.attachPort(vm, id, true)
 	default:
 		if source := vm.current; source != nil && m.findHost(source.rack) != nil && m.random.IntN(3) == 0 {
 			m.detachPort(source, true)
 		}
-		m.runGuest(m.attachPort(vm, id, ""))
+		m.attachPort(vm, id, false)
 	}
 }
 
 // isAcknowledged reports whether the orchestrator has seen the VM's last stay durable. A superseded port has no
 // number from the orchestrator, so its activation can outrank only a stay that the fabric knows.
 func (m *lifecycleModel) isAcknowledged(vm *modelVM) bool {
-	return vm.current != nil && m.findHost(vm.current.rack) != nil && m.getStatus(vm.current).State == node.VMDurable
+	return vm.current != nil && vm.current.isUsable() && m.findHost(vm.current.rack) != nil && m.getStatus(vm.current).State == node.VMDurable
 }
 
 func (m *lifecycleModel) deleteVM(vm *modelVM) {
@@ -260,21 +298,23 @@ func (m *lifecycleModel) deleteVM(vm *modelVM) {
 		return
 	}
 	for _, port := range ports {
-		m.detachPort(port, false)
+		if port != vm.current && !m.detachPort(port, false) {
+			return
+		}
 	}
-	vm.current, vm.stays = nil, append(vm.stays, fabric.NoRack)
+	m.detachPort(vm.current, false)
 }
 
 // runModel passes the guests' frames, ends the faults that are due, and checks what must always hold.
 func (m *lifecycleModel) runModel(duration time.Duration) {
-	for end := m.now.Add(duration); m.now < end; m.runFor(modelPollInterval) {
+	for end := m.now.Add(duration); m.now < end; m.advanceClocks() {
 		m.undoDueFaults()
 		for _, vm := range slices.Concat(m.vms, m.neighbors) {
 			if port := vm.current; port != nil && len(port.output) > 0 && m.findHost(port.rack) != nil {
 				output := port.output
 				port.output = nil
 				for _, frame := range output {
-					m.wakeRackHost(port.rack).HandlePortFrame(m.now, m.now, port.rack, getKey(vm.VM), frame)
+					m.sendFrame(port, frame)
 				}
 			}
 			m.checkOrder(vm)
@@ -288,23 +328,32 @@ func TestLifecycleModel(t *testing.T) {
 	for seed := *firstLifecycleSeed; seed < *firstLifecycleSeed+*lifecycleSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m := startLifecycleModel(t, seed)
-			for range 3 {
-				for range 60 {
-					if m.makeRandomCall(); m.random.IntN(12) == 0 {
-						m.injectFault()
-					}
-					m.runModel(m.drawDuration(0, 200*time.Millisecond))
-				}
-				for len(m.faults) > 0 {
-					m.runModel(modelPollInterval)
-				}
-				m.runModel(convergenceDeadline)
-				for _, vm := range slices.Concat(m.vms, m.neighbors) {
-					m.checkConvergence(vm)
-				}
-				m.checkDelivery()
-			}
+			synctest.Test(t, func(t *testing.T) { startLifecycleModel(t, seed).runRounds() })
 		})
+	}
+}
+
+func (m *lifecycleModel) runRounds() {
+	for range 3 {
+		for range 60 {
+			if m.makeRandomCall(); m.random.IntN(12) == 0 {
+				m.injectFault()
+			}
+			if m.random.IntN(30) == 0 {
+				m.injectMachineFault()
+			}
+			m.runModel(m.drawDuration(0, 200*time.Millisecond))
+		}
+		for len(m.faults) > 0 {
+			m.runModel(modelPollInterval)
+		}
+		for _, vm := range slices.Concat(m.vms, m.neighbors) {
+			m.restartGuest(vm)
+		}
+		m.runModel(convergenceDeadline)
+		for _, vm := range slices.Concat(m.vms, m.neighbors) {
+			m.checkConvergence(vm)
+		}
+		m.checkDelivery()
 	}
 }

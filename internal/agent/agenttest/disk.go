@@ -82,7 +82,7 @@ func (disk *Disk) LosePower(random *rand.Rand) {
 	}
 }
 
-// EditFile replaces the content of file by the result of edit. No process may have the disk open.
+// EditFile replaces the content of file by the result of edit.
 func (disk *Disk) EditFile(file vmstore.FileIndex, edit func(content []byte) []byte) {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
@@ -91,23 +91,33 @@ func (disk *Disk) EditFile(file vmstore.FileIndex, edit func(content []byte) []b
 }
 
 // Open returns the access of one process. Its Close ends that process, whose blocked write may still complete.
-func (disk *Disk) Open() vmstore.Disk { return &openDisk{Disk: disk} }
+func (disk *Disk) Open() vmstore.Disk { return &openDisk{Disk: disk, closed: make(chan struct{})} }
 
 type openDisk struct {
 	*Disk
+	closed   chan struct{}
 	isClosed bool
 }
 
 func (disk *openDisk) Close() {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
-	disk.isClosed = true
+	if !disk.isClosed {
+		disk.isClosed = true
+		close(disk.closed)
+	}
 }
 
 func (disk *openDisk) ReadFile(file vmstore.FileIndex) ([]byte, error) {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
 	return bytes.Clone(disk.files[file].cached), nil
+}
+
+func (disk *openDisk) GetFileSize(file vmstore.FileIndex) int {
+	disk.mutex.Lock()
+	defer disk.mutex.Unlock()
+	return len(disk.files[file].cached)
 }
 
 func (disk *openDisk) ExtendFile(file vmstore.FileIndex, size int) error {
@@ -125,7 +135,19 @@ func (disk *Disk) waitUnlocked(event chan struct{}) {
 	disk.mutex.Lock()
 }
 
+// changeFile returns at Close, which does not end a write that has begun.
 func (disk *openDisk) changeFile(index vmstore.FileIndex, minSize int, change func(cached []byte)) error {
+	result := make(chan error, 1)
+	go func() { result <- disk.runWrite(index, minSize, change) }()
+	select {
+	case err := <-result:
+		return err
+	case <-disk.closed:
+		return vmstore.ErrClosed
+	}
+}
+
+func (disk *openDisk) runWrite(index vmstore.FileIndex, minSize int, change func(cached []byte)) error {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
 	for disk.pendingWrite != nil {

@@ -46,6 +46,7 @@ func (current *batch) encodePayload() []byte {
 
 func (current *batch) write() error {
 	files := &current.store.files
+	files.checkFiles()
 	if err := current.reserveCapacity(); err != nil {
 		return err
 	}

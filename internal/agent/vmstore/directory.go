@@ -58,6 +58,15 @@ func (directory *Directory) ReadFile(file FileIndex) ([]byte, error) {
 	return content, err
 }
 
+// GetFileSize implements Disk.
+func (directory *Directory) GetFileSize(file FileIndex) int {
+	info, err := os.Stat(getFilePath(directory.path, file))
+	if err != nil {
+		return 0
+	}
+	return int(info.Size())
+}
+
 // ExtendFile implements Disk.
 func (directory *Directory) ExtendFile(file FileIndex, size int) error {
 	return directory.writer.runOperation(fileOperation{Path: getFilePath(directory.path, file), Size: size})

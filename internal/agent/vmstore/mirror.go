@@ -21,6 +21,8 @@ const minCapacity = 64 << 10
 type Disk interface {
 	// ReadFile returns nil for a missing file.
 	ReadFile(file FileIndex) ([]byte, error)
+	// GetFileSize returns 0 for a file that is missing or cannot be accessed.
+	GetFileSize(file FileIndex) int
 	// ExtendFile creates the file, and appends zeros up to size, so that WriteFile needs no free space. It returns once the
 	// whole file is durable.
 	ExtendFile(file FileIndex, size int) error
@@ -42,6 +44,16 @@ type mirror struct {
 }
 
 func (files *mirror) invalidate() { files.capacity, files.offset = 0, 0 }
+
+// checkFiles invalidates the files if one has been deleted or truncated, and reports whether the next frame can be appended.
+func (files *mirror) checkFiles() bool {
+	for file := range fileCount {
+		if files.disk.GetFileSize(file) < files.capacity {
+			files.invalidate()
+		}
+	}
+	return files.offset > 0
+}
 
 func (files *mirror) canAppend(payloadSize int) bool {
 	return files.offset > 0 && files.offset+frameHeaderSize+payloadSize <= files.capacity

@@ -16,8 +16,8 @@ import (
 const (
 	// Timeout bounds each wait for the disk.
 	Timeout = 2 * time.Second
-	// retryInterval separates the attempts after a failure, unless there is a further change.
-	retryInterval = time.Second
+	// checkInterval is how soon an idle store repeats a failed write, or replaces a deleted file.
+	checkInterval = time.Second
 )
 
 // The errors of Commit and Flush, besides those of the Disk.
@@ -214,13 +214,12 @@ func (store *Store) Close() {
 func (store *Store) runWriter() {
 	var lastErr error
 	for {
-		var retry <-chan time.Time
-		if lastErr != nil {
-			retry = time.After(retryInterval)
-		}
 		select {
 		case <-store.wakeup:
-		case <-retry:
+		case <-time.After(checkInterval):
+			if lastErr == nil && store.files.checkFiles() {
+				continue
+			}
 		case <-store.closed:
 			return
 		}

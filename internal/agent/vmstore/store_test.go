@@ -153,6 +153,16 @@ func TestOneDamagedFileLosesNothing(t *testing.T) {
 	})
 }
 
+func TestIdleStoreReplacesDeletedFiles(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *agenttest.Disk, _ *vmstore.Store) {
+		for file := range vmstore.FileIndex(2) {
+			disk.EditFile(file, func([]byte) []byte { return nil })
+		}
+		time.Sleep(vmstore.Timeout)
+		expectValue(t, disk.Open(), "key", "old")
+	})
+}
+
 func TestEmptyStoreImportsOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, importCount := &agenttest.Disk{}, 0
@@ -221,9 +231,7 @@ func TestDirectoryIsLockedAndRecreated(t *testing.T) {
 	}
 	requireNoError(t, os.RemoveAll(path))
 	store.Put("other", []byte("new"))
-	if store.Flush(t.Context()) != nil {
-		requireNoError(t, store.Flush(t.Context()))
-	}
+	requireNoError(t, store.Flush(t.Context()))
 	expectValue(t, directory, "key", "old")
 	expectValue(t, directory, "other", "new")
 }

@@ -1,0 +1,145 @@
+package agenttest
+
+import (
+	"errors"
+	"sync"
+
+	"bilvane.example/evpn/internal/agent"
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
+	"bilvane.example/evpn/internal/tap"
+)
+
+var errNoDevice = errors.New("no such device")
+
+// Devices implements agent.Devices. The zero value has no device.
+type Devices struct {
+	mutex        sync.Mutex
+	byName       map[string]*Device
+	createdCount int
+}
+
+// Device implements agent.Device.
+type Device struct {
+	devices  *Devices
+	name     string
+	identity tap.Identity
+	// receiveFrame gets each frame for the guest, on the loop.
+	receiveFrame func(frame []byte)
+	// reader belongs to the loop. It is nil while the device is not watched.
+	reader *driver.DeviceReader
+	// isOpen needs the mutex of devices.
+	isOpen bool
+}
+
+// CreateDevice replaces any device with name.
+func (devices *Devices) CreateDevice(name string, receiveFrame func(frame []byte)) *Device {
+	devices.mutex.Lock()
+	defer devices.mutex.Unlock()
+	if devices.createdCount++; devices.byName == nil {
+		devices.byName = map[string]*Device{}
+	}
+	devices.byName[name] = &Device{devices: devices, name: name, identity: tap.Identity{Index: devices.createdCount}, receiveFrame: receiveFrame}
+	return devices.byName[name]
+}
+
+// Inspect implements agent.Devices.
+func (devices *Devices) Inspect(location tap.Location) (tap.Description, error) {
+	devices.mutex.Lock()
+	defer devices.mutex.Unlock()
+	if device := devices.byName[location.Name]; device != nil {
+		return tap.Description{Identity: device.identity, MTU: mtu.DefaultGuestMTU}, nil
+	}
+	return tap.Description{}, errNoDevice
+}
+
+// RecoverIdentity implements agent.Devices.
+func (devices *Devices) RecoverIdentity(location tap.Location, _ fabric.MAC) (tap.Identity, error) {
+	description, err := devices.Inspect(location)
+	return description.Identity, err
+}
+
+// Open implements agent.Devices.
+func (devices *Devices) Open(location tap.Location, expected tap.Identity) (agent.Device, error) {
+	devices.mutex.Lock()
+	defer devices.mutex.Unlock()
+	switch device := devices.byName[location.Name]; {
+	case device == nil:
+		return nil, errNoDevice
+	case device.identity != expected:
+		return nil, tap.ErrOtherDevice
+	case device.isOpen:
+		return nil, errors.New("the device is busy")
+	default:
+		device.isOpen = true
+		return device, nil
+	}
+}
+
+// RemoveOrphan implements agent.Devices.
+func (*Devices) RemoveOrphan(tap.Location, tap.Identity) {}
+
+// IsWatched runs on the loop. It reports whether SendFrame reaches an agent.
+func (device *Device) IsWatched() bool { return device.reader != nil }
+
+// SendFrame runs on the loop. It passes a frame of the guest to the agent that watches the device, if any.
+func (device *Device) SendFrame(now fabric.Instant, frame []byte) {
+	if device.reader != nil {
+		device.reader.HandleFrame(now, now, frame)
+	}
+}
+
+// Delete runs on the loop.
+func (device *Device) Delete() {
+	device.devices.mutex.Lock()
+	if device.devices.byName[device.name] == device {
+		delete(device.devices.byName, device.name)
+	}
+	device.devices.mutex.Unlock()
+	if reader := device.reader; reader != nil {
+		device.reader = nil
+		reader.HandleError(errNoDevice)
+	}
+}
+
+// WriteFrame implements agent.Device.
+func (device *Device) WriteFrame(frame []byte) error {
+	device.receiveFrame(frame)
+	return nil
+}
+
+// Watch implements agent.Device.
+func (device *Device) Watch(reader driver.DeviceReader) error {
+	device.reader = &reader
+	return nil
+}
+
+// Unwatch implements agent.Device.
+func (device *Device) Unwatch() { device.reader = nil }
+
+// Verify implements agent.Device.
+func (device *Device) Verify() error {
+	device.devices.mutex.Lock()
+	defer device.devices.mutex.Unlock()
+	if device.devices.byName[device.name] != device {
+		return errNoDevice
+	}
+	return nil
+}
+
+// Close implements agent.Device.
+func (device *Device) Close() {
+	device.devices.mutex.Lock()
+	defer device.devices.mutex.Unlock()
+	device.isOpen, device.reader = false, nil
+}
+
+// Release implements agent.Device.
+func (device *Device) Release(bool) { device.Close() }
+
+// Revert implements agent.Device.
+func (device *Device) Revert() { device.Close() }
+
+// HandOver implements agent.Device.
+func (device *Device) HandOver() { device.Close() }

@@ -1,0 +1,102 @@
+package agent
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"bilvane.example/evpn/internal/agent/vmstore"
+	"bilvane.example/evpn/internal/config"
+)
+
+const testKey = "1-100-020000000001"
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newSettings returns those of rack 1, with the file and the admin socket in a new directory each.
+func newSettings(t *testing.T) (settings config.RackHost) {
+	t.Setenv("STATE_DIRECTORY", "")
+	settings.Path, settings.Admin = filepath.Join(t.TempDir(), "rack.yaml"), filepath.Join(t.TempDir(), "rack.sock")
+	settings.Listen.Port, settings.Racks = 1900, []config.Rack{{ID: 1}}
+	return settings
+}
+
+// swapRecord opens the store, requires that testKey has the value expected, and replaces that by next.
+func swapRecord(t *testing.T, settings config.RackHost, expected, next string) {
+	t.Helper()
+	store, records, err := openStore(Options{Settings: settings, Logger: slog.New(slog.DiscardHandler)})
+	requireNoError(t, err)
+	defer store.Close()
+	if string(records[testKey]) != expected {
+		t.Fatalf("the record is %q, expected %q", records[testKey], expected)
+	}
+	requireNoError(t, store.Commit(testKey, []byte(next)))
+}
+
+func TestStoreFollowsEachSingleEdit(t *testing.T) {
+	for name, edit := range map[string]func(*config.RackHost){
+		"admin and file":      func(settings *config.RackHost) { settings.Admin += "2"; settings.Path += "2" },
+		"listen and admin":    func(settings *config.RackHost) { settings.Listen.Port++; settings.Admin += "2" },
+		"data_dir and file":   func(settings *config.RackHost) { settings.DataDir = t.TempDir(); settings.Path += "2" },
+		"directory of a file": func(settings *config.RackHost) { settings.Path = filepath.Join(t.TempDir(), "rack.yaml") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			original := newSettings(t)
+			edited := original
+			edit(&edited)
+			swapRecord(t, original, "", "1")
+			swapRecord(t, edited, "1", "2")
+			swapRecord(t, original, "2", "3")
+		})
+	}
+}
+
+func TestStoreOfAnotherProcessIsNotMoved(t *testing.T) {
+	original := newSettings(t)
+	swapRecord(t, original, "", "1")
+	copied := newSettings(t)
+	requireNoError(t, os.CopyFS(copied.Path+".vms", os.DirFS(original.Path+".vms")))
+	swapRecord(t, copied, "", "2")
+	otherRack := original
+	otherRack.DataDir, otherRack.Racks = t.TempDir(), []config.Rack{{ID: 2}}
+	swapRecord(t, otherRack, "", "3")
+	swapRecord(t, original, "1", "4")
+}
+
+func TestDefaultDirectory(t *testing.T) {
+	settings, stateDirectory := newSettings(t), t.TempDir()
+	t.Setenv("STATE_DIRECTORY", stateDirectory+":/unused")
+	if swapRecord(t, settings, "", "1"); !vmstore.HasFiles(filepath.Join(stateDirectory, "rack-0.0.0.0-1900.data")) {
+		t.Errorf("%s has no store", stateDirectory)
+	}
+	// No directory can be created below a regular file.
+	settings = newSettings(t)
+	requireNoError(t, os.WriteFile(settings.Path, nil, 0o600))
+	settings.Path = filepath.Join(settings.Path, "rack.yaml")
+	swapRecord(t, settings, "", "1")
+	swapRecord(t, settings, "1", "2")
+	settings.Admin = ""
+	store, _, err := openStore(Options{Settings: settings, Logger: slog.New(slog.DiscardHandler)})
+	requireNoError(t, err)
+	defer store.Close()
+	if store.Commit(testKey, []byte("1")) == nil {
+		t.Error("Commit succeeded without a directory")
+	}
+}
+
+func TestSharedDirectoryIsRefused(t *testing.T) {
+	options := Options{Settings: newSettings(t), Logger: slog.New(slog.DiscardHandler)}
+	store, _, err := openStore(options)
+	requireNoError(t, err)
+	defer store.Close()
+	if _, _, err := openStore(options); !errors.Is(err, vmstore.ErrLocked) {
+		t.Errorf("openStore returned %v, expected %v", err, vmstore.ErrLocked)
+	}
+}
