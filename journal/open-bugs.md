@@ -10,18 +10,16 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A restarted node skips the far side of a partition | `switch-returns-before-its-reflector-pauses`, `join-waits-for-second-recovery` | |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion` | restarted racks, and a rack without a link: only read |
 | Empty reflectors have served without some switches | `new-history-hides-copy-of-detached-rack`, `new-history-hides-copy-of-returning-switch` | |
-| A switch of a new fabric has never run | `known/new_history_keeps_managed_vm_of_dead_rack` | |
+| A switch of a new fabric has never run | `known/early_reflector_restart_stops_collection` | |
 | One reflector acknowledges alone and loses its disk | `known/one_lost_disk_withholds_only_copy` | the deleted address: only read |
-| A restarted switch takes an older location | `source-skipped-during-own-isolation`, `earlier-location-after-timeout` | |
+| A restarted switch takes an older location | `source-skipped-during-own-isolation` | |
 | Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
 | Every node restarts with a wrong wall clock | `time-jumps-back-after-holdover` | |
 | Moves of an unmanaged VM are misordered | `known/reused_high_sequence_misorders_moves`, `operator/upgraded_high_sequence_misorders_moves` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
-| A deleted unmanaged VM does not age out, or returns | `known/k19_no_aging_without_reflector`, `known/absent_reflector_revives_timed_out_address`, `known/reflector_restart_revives_timed_out_address`, `known/reflector_removal_revives_timed_out_address`, `higher-number-precedes-timeout-in-mesh` | an absent switch after the loss of every disk: only read |
-| A restored VM becomes a duplicate | `known/restored_vm_overrides_move_in_partition`, `known/restored_vm_overrides_move_before_collection` | |
+| A restored VM becomes a duplicate | `known/restored_vm_overrides_move_before_collection` | |
 | A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | IP bindings: only read |
 | A silent IP move | `reports/silent_ip_move_gets_former_owner` | |
 | 1 in 1,400 dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
-| A timeout is only on an absent node | `timeout-arrives-after-rack-returns` | |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
 
 ## A wait can be long

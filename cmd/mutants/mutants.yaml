@@ -285,12 +285,24 @@
   old: "(!isKnown || record.Supersedes(&current))"
   new: "!isKnown"
   explore: TestAfterSetup/repeated-deletion
-- name: timeout-ignores-lost-history
+- name: timeout-keeps-the-known-number
   file: internal/edge/learning/aging.go
-  old: "now >= a.historyLostUntil ||"
-  new: "true ||"
-  scenario: internal/sim/testdata/timeout-after-lost-history.yaml
+  old: "if stayEnd > max(fabric.Timestamp(record.Sequence), record.Revision) {"
+  new: "if false {"
+  scenario: internal/sim/testdata/earlier-location-after-timeout.yaml
   violation: stale_overrides
+- name: timeout-takes-the-present-time
+  file: internal/edge/learning/silence.go
+  old: "min(p.Silence.StayEnd, latest.Add(p.RequestedAt.Sub(passedAt)-p.Silence.Duration))"
+  new: "latest.Add(now.Sub(passedAt))"
+  focus: aging
+  violation: lost_addresses
+- name: any-returning-rack-denies-at-once
+  file: internal/edge/learning/expiry.go
+  old: "if isExpired {"
+  new: "if true {"
+  focus: aging
+  violation: lost_addresses
 - name: restarted-switch-answers-without-routes
   file: internal/replica/server_stream.go
   old: "marker.NeedsRoutes = p.server.NeedsRoutes()"

@@ -83,7 +83,9 @@ type router interface {
 	GetPeers(now fabric.Instant) []node.PeerInfo
 	GetEthernetSegments(selected ...fabric.RackID) []node.EthernetSegmentInfo
 	GetAddress(key fabric.Key) (node.AddressInfo, bool)
+	// GetTable returns the stored records, which a response passes through GetAddressView.
 	GetTable(vni fabric.VNI) *table.Segment
+	GetAddressView() fabric.AddressView
 	// CheckComplete returns an error that wraps node.ErrNotReady if the table of vni, or with zero the list of tables, may lack records.
 	CheckComplete(vni fabric.VNI) error
 }

@@ -87,14 +87,16 @@ func (process *process) handleTableQueries(machine router) {
 			return nil, err
 		}
 		var hasIP func(*fabric.Address) bool
-		collect := func(record *fabric.Address) (isFull bool) {
-			if hasIP(record) && (filter.Rack == fabric.NoRack || record.Location() == filter.Rack) {
-				records = append(records, *record)
+		var view fabric.AddressView
+		collect := func(stored *fabric.Address) (isFull bool) {
+			record, isKnown := view.Present(*stored, true)
+			if isKnown && hasIP(&record) && (filter.Rack == fabric.NoRack || record.Location() == filter.Rack) {
+				records = append(records, record)
 			}
 			return len(records) == filter.Limit
 		}
 		err = process.scanTables(ctx, machine, filter.VNI, func(segment *table.Segment) bool {
-			if hasIP = newIPMatcher(segment, filter.IP); filter.MAC == 0 {
+			if hasIP, view = newIPMatcher(segment, filter.IP), machine.GetAddressView(); filter.MAC == 0 {
 				return !segment.ContainsFunc(collect)
 			}
 			record, isKnown := segment.Get(filter.MAC)
@@ -105,18 +107,32 @@ func (process *process) handleTableQueries(machine router) {
 	})
 	admin.ListTenantSegments.Handle(process.admin, func(ctx context.Context, filter admin.TenantSegmentFilter) (summaries []admin.TenantSegment, err error) {
 		err = process.scanTables(ctx, machine, filter.VNI, func(segment *table.Segment) bool {
-			summary := admin.TenantSegment{VNI: segment.VNI(), MACCount: segment.CountLive(), TombstoneCount: segment.CountTombstones()}
-			racks := map[fabric.RackID]bool{}
-			segment.VisitLive(func(_ fabric.MAC, rack fabric.RackID) { racks[rack] = true })
-			segment.VisitIPs(func(fabric.MAC, fabric.IPv4) { summary.IPCount++ })
-			if summary.RackCount = len(racks); filter.VNI != 0 {
-				summary.Racks = slices.Sorted(maps.Keys(racks))
-			}
-			summaries = append(summaries, summary)
+			summaries = append(summaries, summarizeSegment(segment, machine.GetAddressView(), filter.VNI != 0))
 			return true
 		})
 		return summaries, err
 	})
+}
+
+func summarizeSegment(segment *table.Segment, view fabric.AddressView, listsRacks bool) admin.TenantSegment {
+	summary, racks := admin.TenantSegment{VNI: segment.VNI()}, map[fabric.RackID]bool{}
+	segment.ContainsFunc(func(stored *fabric.Address) bool {
+		switch record, isKnown := view.Present(*stored, true); {
+		case !isKnown:
+		case record.IsWithdrawn():
+			summary.TombstoneCount++
+		default:
+			if summary.MACCount++; record.IP != 0 {
+				summary.IPCount++
+			}
+			racks[record.Rack] = true
+		}
+		return false
+	})
+	if summary.RackCount = len(racks); listsRacks {
+		summary.Racks = slices.Sorted(maps.Keys(racks))
+	}
+	return summary
 }
 
 // listPeerSessions returns the BFD session of each BGP peer that has one.

@@ -1,54 +1,43 @@
 package edge
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
 )
 
-// A lease can end without the failure of any session. The reflector that fails next may be the only one with the route.
-func TestTimeoutWaitsForTheReflectorsAfterAnAbandonedRoute(t *testing.T) {
-	sibling := fabric.Attachment{Rack: localRack, Switch: remoteSwitch.RouterID, Sequence: 1, Endpoint: remoteSwitch.Address, State: fabric.LinkStandby}
-	for name, abandonRoute := range map[string]func(*fixture){
-		"no route": nil,
-		"own route": func(f *fixture) {
-			route, own := localAddress, f.edge.links.List()[0].GetAttachment()
-			route.Sequence++
-			f.announceRoute(&route)
-			f.edge.learner.HandleAbandonment(f.Now, &route)
-			f.RunFor(settleTime)
-			if !slices.ContainsFunc(f.reflector.Attachments, func(sent fabric.Attachment) bool { return sent.Sequence > own.Sequence && sent.State == own.State }) {
-				t.Errorf("the switch has not repeated its attachment %+v: %+v", own, f.reflector.Attachments)
-			}
-		},
-		"sibling's route": func(f *fixture) {
-			repeated := sibling
-			repeated.Sequence++
-			f.send(&wire.Attachments{Records: []fabric.Attachment{repeated}})
-		},
-	} {
-		f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID, sibling.Switch}}, &wire.Attachments{Records: []fabric.Attachment{sibling}})
-		if f.RunFor(2 * learning.PropagationTime); abandonRoute != nil {
-			abandonRoute(f)
+// No absent node holds a timeout, because its number covers the claims that such a node may have.
+func TestTimeoutCoversTheStayWhileAReflectorIsAbsent(t *testing.T) {
+	const timeout = time.Second
+	for name, age := range map[string]time.Duration{"undated": 0, "dated": time.Minute, "dated in the future": -time.Hour} {
+		status := newServingStatus(reflectorPeer)
+		status.IsMeshComplete = false
+		sibling := fabric.Attachment{Rack: localRack, Switch: remoteSwitch.RouterID, Sequence: 1, Endpoint: remoteSwitch.Address}
+		f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}}, &wire.Attachments{Records: []fabric.Attachment{sibling}}, status)
+		expected := localAddress.Sequence
+		if f.edge.device.Config.AddressTimeout = timeout; age != 0 {
+			f.stayEnd = f.GetFabricTime().Add(-age)
+			expected = fabric.Sequence(f.stayEnd)
 		}
-		incomplete := newServingStatus(reflectorPeer)
-		incomplete.IsMeshComplete = false
-		f.send(incomplete)
-		f.edge.device.Config.AddressTimeout = time.Second
-		if f.RunFor(10 * time.Second); (f.edge.device.Counters.Expired == 0) != (abandonRoute != nil) {
-			t.Errorf("%s: %d timeouts while a reflector is absent", name, f.edge.device.Counters.Expired)
-		}
-		f.send(newServingStatus(reflectorPeer))
-		if f.RunFor(10 * time.Second); f.edge.device.Counters.Expired == 0 {
-			t.Errorf("%s: no timeout after the reflector's return", name)
+		f.RunFor(5 * timeout)
+		tombstone, isSent := f.findTimeout()
+		if latest := fabric.Sequence(f.GetFabricTime().Add(-timeout)); !isSent || tombstone.Sequence > latest || age >= 0 && tombstone.Sequence != expected {
+			t.Errorf("%s: the timeout is %+v, expected the sequence %d, and at most %d", name, tombstone, expected, latest)
 		}
 	}
+}
+
+// findTimeout returns the first timeout that the reflector has received.
+func (f *fixture) findTimeout() (tombstone fabric.Address, isSent bool) {
+	for _, record := range f.reflector.Addresses {
+		if record.IsTimeout() {
+			return record, true
+		}
+	}
+	return tombstone, false
 }
 
 // A saturated host postpones suspensions, so the switch still serves.
@@ -80,32 +69,5 @@ func TestRackThatIsHeardIsNotUnattached(t *testing.T) {
 	f.BeforeStep = nil
 	if f.RunFor(5 * time.Second); f.edge.device.Counters.Expired == 0 {
 		t.Error("no timeout although the rack is silent")
-	}
-}
-
-// Any absent switch may have a higher number of the same stay, and would bring the address back.
-func TestRecordFromBeforeALossOfHistoryDoesNotTimeOut(t *testing.T) {
-	for lostAt, isDeferred := range map[fabric.Timestamp]bool{fabric.Timestamp(localAddress.Sequence): false, fabric.Timestamp(localAddress.Sequence + 1): true} {
-		status := newServingStatus(reflectorPeer)
-		status.HistoryLostAt = lostAt
-		f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}}, status)
-		f.edge.device.Config.AddressTimeout = time.Second
-		if f.RunFor(10 * time.Second); (f.edge.device.Counters.Expired == 0) != isDeferred {
-			t.Errorf("%d timeouts with HistoryLostAt %d", f.edge.device.Counters.Expired, lostAt)
-		}
-		f.send(newServingStatus(reflectorPeer))
-		if f.RunFor(10 * time.Second); f.edge.device.Counters.Expired == 0 {
-			t.Errorf("no timeout after HistoryLostAt %d has ended", lostAt)
-		}
-	}
-}
-
-func TestAddressTimesOutAfterAnOutageThatHasLostNoDisk(t *testing.T) {
-	status := newServingStatus(reflectorPeer)
-	status.HistoryLostAt = peeringtest.WallClock
-	f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}}, &wire.Progress{VerifiedAt: status.HistoryLostAt.Add(-time.Hour)}, status)
-	f.edge.device.Config.AddressTimeout = time.Second
-	if f.RunFor(10 * time.Second); f.edge.device.Counters.Expired == 0 {
-		t.Error("no timeout, although the reflector's disk was verified before its outage")
 	}
 }

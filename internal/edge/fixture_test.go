@@ -49,6 +49,9 @@ type fixture struct {
 	output []peeringtest.Datagram
 	// silenceDuration is what the rack reports for each VM. Zero means AddressTimeout.
 	silenceDuration time.Duration
+	// stayEnd and isAbsent are the other fields of that report.
+	stayEnd  fabric.Timestamp
+	isAbsent bool
 }
 
 // newUnconnectedFixture returns a switch that has dialed its reflector.
@@ -162,6 +165,7 @@ func (f *fixture) answerDatagrams() {
 			}
 		case sent.Kind == packet.KindSilence:
 			sent.Silence.Duration, sent.Silence.IsConfirmed = cmp.Or(f.silenceDuration, f.edge.device.Config.AddressTimeout), true
+			sent.Silence.StayEnd, sent.Silence.IsAbsent = f.stayEnd, f.isAbsent
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind != packet.KindEchoRequest && sent.Kind != packet.KindHoldover && sent.Kind != packet.KindLinkProbe:
 			f.output = append(f.output, datagram)

@@ -82,10 +82,13 @@ func (s *Switch) listServiceReasons() (reasons node.Reasons) {
 	return reasons
 }
 
-// GetAddress returns the record of key, which may be a tombstone.
+// GetAddressView returns how the switch presents its records.
+func (s *Switch) GetAddressView() fabric.AddressView { return s.tenants.GetAddressView() }
+
+// GetAddress returns the record of key in GetAddressView, which may be a tombstone.
 func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
 	if tenant := s.tenants.Find(key.VNI); tenant != nil {
-		info.Address, isKnown = tenant.Get(key.MAC)
+		info.Address, isKnown = s.GetAddressView().Present(tenant.Get(key.MAC))
 	}
 	s.paths.DescribeLocation(key.VNI, &info)
 	return info, isKnown

@@ -22,6 +22,10 @@ func (s *Switch) listRemovedLinks(settings *config.Switch) []*links.Link {
 // isNeeded reports whether the rack of l has addresses that only one of its switches can withdraw. A switch whose link the
 // reflectors reject may not do that, and gets no withdrawal while it has the link.
 func (s *Switch) isNeeded(l *links.Link) bool {
+	if s.paths.GetExpiredRacks().Contains(l.Rack) {
+		// The reflectors withdraw its addresses after the removal of its last link.
+		return false
+	}
 	return l.Usage.AddressCount > 0 && (l.IsWorking() || !s.feeds.IsRackRejected(l.Rack))
 }
 

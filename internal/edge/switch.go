@@ -40,7 +40,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 	s := &Switch{device: device.Make(settings, environment)}
 	d := &s.device
 	s.links = links.MakeSet(d, environment.WallClock, &s.paths, s.learner.ResumeTasks)
-	s.paths = paths.MakeSelector(d, &s.links, s.learner.ObserveAttachment)
+	s.paths = paths.MakeSelector(d, &s.links, s.learner.RestartExpiry)
 	s.client = replica.NewClient(replica.ClientConfig{
 		Racks: s.links.GetRacks(), ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: d.Parameters,
 	}, replicaHost{s})

@@ -41,6 +41,7 @@ type fixture struct {
 	now           fabric.Instant
 	segments      map[fabric.VNI]*table.Segment
 	attachments   map[fabric.RackID][]fabric.Attachment
+	expired       fabric.ExpiredRacks
 	failed        map[fabric.RouterID]bool
 	reflectors    []*testReflector
 	writeCount    int
@@ -293,3 +294,5 @@ func (route testRoute) encodeAdvertisement() []byte {
 func (route testRoute) encodeWithdrawal() []byte {
 	return bgp.AppendUnreach(nil, bgp.FamilyEVPN, route.AppendTo(nil))
 }
+
+func (f *fixture) GetExpiredRacks() fabric.ExpiredRacks { return f.expired }

@@ -30,6 +30,7 @@ const (
 type Table interface {
 	// GetTable returns nil for an unknown tenant segment.
 	GetTable(vni fabric.VNI) *table.Segment
+	GetExpiredRacks() fabric.ExpiredRacks
 	GetAttachments(rack fabric.RackID) []fabric.Attachment
 	// IsReachable reports whether any reflector hears a switch or a VTEP.
 	IsReachable(id fabric.RouterID) bool
@@ -103,6 +104,9 @@ func (g *Gateway) NoteAddress(now fabric.Instant, key fabric.Key, previous, loca
 	}
 }
 
+// NoteExpiry reports that the rack of the address key has expired or returned.
+func (g *Gateway) NoteExpiry(key fabric.Key) { g.NoteAddress(g.now, key, fabric.NoRack, fabric.NoRack) }
+
 // NoteBinding reports that binding is new, or has been replaced or deleted.
 func (g *Gateway) NoteBinding(binding *fabric.Binding) {
 	if !g.segments.Contains(binding.VNI) {
@@ -172,7 +176,8 @@ func (g *Gateway) IsConfigured(rack fabric.RackID, vtep fabric.RouterID) (hasVTE
 // getRecord returns a record with only the key if that is unknown.
 func (g *Gateway) getRecord(key fabric.Key) (record fabric.Address) {
 	if segment := g.table.GetTable(key.VNI); segment != nil {
-		record, _ = segment.Get(key.MAC)
+		// A third party's claim must go above the record of an expired rack however old that is.
+		record, _ = fabric.AddressView{Expired: g.table.GetExpiredRacks()}.Present(segment.Get(key.MAC))
 	}
 	record.Key = key
 	return record

@@ -20,7 +20,7 @@
 //	Holdover        rack(4) time(8)                                                none
 //	FailureNotice   sender(4) suspect(4)                                           none
 //	FloodLease      rack(4) requested(8)                                           none
-//	Silence         rack(4) requested(8) silence(20)                               none
+//	Silence         rack(4) requested(8) silence(20)                               optional stay end(8)
 //	Migration       rack(4) target(4) VNI(4) MAC(6) padding(2)                     none
 //	Nack            sender(4) rack(4) target(4) excluded rack(4) copy ID(16)       none
 //	LinkProbe       rack(4)                                                        none
@@ -441,7 +441,7 @@ func Decode(payload []byte, packet *Packet) error {
 		isValid = decodeRack(fields, &packet.Rack) && fabric.Sequence(packet.ReceivedAt) <= fabric.MaxSequence
 	case KindSilence:
 		packet.RequestedAt = fabric.Instant(binary.BigEndian.Uint64(fields[4:]))
-		isValid = decodeRack(fields, &packet.Rack) && decodeSilence(fields[12:], &packet.Silence)
+		isValid = decodeRack(fields, &packet.Rack) && decodeSilence(fields[12:], body, &packet.Silence)
 	case KindMigration:
 		isValid = decodeMigration(fields, packet)
 	case KindNack:

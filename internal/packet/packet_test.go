@@ -43,6 +43,7 @@ func makeSamples() []Packet {
 		{Kind: KindFailureNotice, Sender: 1, Suspect: 2},
 		{Kind: KindRouteRelay, Sender: 1, Rack: 2, Announcements: []Announcement{announcement}},
 		{Kind: KindSilence, Rack: 2, RequestedAt: 3, Silence: Silence{Key: sampleKey, Duration: 4, IsConfirmed: true}},
+		{Kind: KindSilence, Rack: 2, RequestedAt: 3, Silence: Silence{Key: sampleKey, Duration: 4, IsAbsent: true, StayEnd: 5}},
 		{Kind: KindMigration, Rack: 1, Target: 2, Key: sampleKey},
 		{Kind: KindNack, Sender: 1, Target: 2, ExcludedRack: 6, CopyID: CopyID{Switch: 3, Rack: 4, Number: 5}},
 		{Kind: KindLinkProbe, Rack: 2, Stamp: 3},

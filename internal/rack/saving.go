@@ -65,7 +65,7 @@ func (host *Host) HasSilence(now fabric.Instant, id fabric.RackID, key fabric.Ke
 	if rack == nil {
 		return false
 	}
-	rack.vms.dateDepartures(now)
+	rack.dateDepartures(now)
 	current, isKnown := rack.vms.silences.byKey[key]
 	return isKnown && now.Sub(current.usedAt) <= silenceRetention
 }

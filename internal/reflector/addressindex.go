@@ -16,6 +16,7 @@ type addressIndex struct {
 	// buffered holds the changes that the racks' counts lack. A table arrives by tenant segment, so applying each at once would touch another page.
 	buffered  []rackChange
 	liveCount int
+	expired   fabric.ExpiredRacks
 }
 
 type rackChange struct {

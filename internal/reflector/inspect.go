@@ -67,7 +67,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	switchCount, _ := slices.BinarySearch(r.topology.Reachable, fabric.FirstSpeakerMarker)
 	status := Status{
 		RouterID: r.config.RouterID, IsServing: r.recovery.isServing, FabricTime: r.clock.Read(now), Horizon: r.server.GetRetention().Horizon,
-		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.Component), SwitchCount: switchCount,
+		AddressCount: r.addresses.countPresented(), ReflectorCount: len(r.topology.Component), SwitchCount: switchCount,
 		UnsavedCount: r.disk.CountUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
 	}
@@ -194,9 +194,9 @@ func (r *Reflector) CheckComplete(fabric.VNI) error {
 	return nil
 }
 
-// GetAddress returns the record of key, which may be a tombstone.
+// GetAddress returns the record of key in GetAddressView, which may be a tombstone.
 func (r *Reflector) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
-	info.Address, isKnown = r.server.GetAddress(key)
+	info.Address, isKnown = r.GetAddressView().Present(r.server.GetAddress(key))
 	info.ESI, info.Members = r.formatESI(info.Rack), r.describeMembers(info.Rack)
 	return info, isKnown
 }

@@ -96,23 +96,3 @@ func TestReflectorAsksForRoutesOnceEveryTableIsLost(t *testing.T) {
 		}
 	}
 }
-
-func TestTimeoutCoversAHigherNumberFromBeforeTheStart(t *testing.T) {
-	for _, step := range []struct {
-		claimOffset    time.Duration
-		isMeshComplete bool
-		expected       fabric.RackID
-	}{{-time.Second, true, fabric.NoRack}, {time.Second, true, 2}, {-time.Second, false, 2}} {
-		f := newFixture(t)
-		if step.isMeshComplete {
-			f.send(f.Connect(meshPeer, wire.RoleReflector))
-		}
-		f.RunFor(3 * time.Second)
-		timeout := newAddress(100, 0, 2, fabric.Sequence(peeringtest.WallClock.Add(-time.Minute)))
-		timeout.Withdraw(1, true)
-		copied := newAddress(100, 0, 2, fabric.Sequence(peeringtest.WallClock.Add(step.claimOffset)))
-		if f.send(f.second, newUpdate(timeout), newCopy(copied)); f.getLocation(copied) != step.expected {
-			t.Errorf("%+v: the copy is in rack %d", step, f.getLocation(copied))
-		}
-	}
-}

@@ -33,6 +33,10 @@ func (r *Reflector) expireUnattachedRacks(now fabric.Instant) {
 	isEveryReflectorServing := r.isMeshComplete() && len(r.mesh) == len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.status.IsServing })
 	isConfigured := r.replaceLostAttachments(now)
 	for _, rack := range r.addresses.byRack.ListKeys() {
+		if r.addresses.expired.Contains(rack) && r.isEveryLinkRemoved(rack) {
+			// The operator has removed the rack, which can therefore deny none of its addresses.
+			budget = r.withdrawRack(now, rack, budget, true)
+		}
 		if r.addresses.getRack(rack).addressCount == 0 || !isEveryReflectorServing {
 			continue
 		}

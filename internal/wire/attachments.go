@@ -16,7 +16,9 @@ const (
 	attachmentEntryLength = 15
 	// removedState and untestedState are the state bytes of a record with IsRemoved and with IsUntested.
 	removedState, untestedState = 3, 4
-	maxAttachmentCount          = maxPayloadLength / (attachmentRoutesLength + attachmentEntryLength)
+	// expiredFlag in a state byte is IsExpired.
+	expiredFlag        = 8
+	maxAttachmentCount = maxPayloadLength / (attachmentRoutesLength + attachmentEntryLength)
 )
 
 func (encoder *Encoder) appendAttachments(buffer []byte, all []fabric.Attachment) []byte {
@@ -41,16 +43,24 @@ func (encoder *Encoder) appendAttachments(buffer []byte, all []fabric.Attachment
 }
 
 func encodeLinkState(record *fabric.Attachment) byte {
+	encoded := byte(record.State)
 	switch {
 	case record.IsRemoved:
 		return removedState
 	case record.IsUntested:
-		return untestedState
+		encoded = untestedState
 	}
-	return byte(record.State)
+	if record.IsExpired {
+		encoded |= expiredFlag
+	}
+	return encoded
 }
 
+// decodeLinkState gives record a State above fabric.LinkUp if encoded is invalid.
 func decodeLinkState(encoded byte, record *fabric.Attachment) {
+	if record.IsExpired = encoded == expiredFlag || encoded == expiredFlag|untestedState; record.IsExpired {
+		encoded &^= expiredFlag
+	}
 	record.State, record.IsRemoved, record.IsUntested = fabric.LinkState(encoded), encoded == removedState, encoded == untestedState
 	if record.IsRemoved || record.IsUntested {
 		record.State = fabric.LinkDown

@@ -68,7 +68,7 @@ func listMessages(count int) []Message {
 		&Attachments{Records: makeList(count, func(index int) fabric.Attachment {
 			return fabric.Attachment{
 				Rack: fabric.RackID(index + 1), Switch: 0x0a000002, Sequence: 5, Endpoint: fabric.Endpoint{IP: 6, Port: 7}, State: fabric.LinkState(index % 3),
-				IsRemoved: index%6 == 3, IsUntested: index%12 == 6,
+				IsRemoved: index%6 == 3, IsUntested: index%12 == 6, IsExpired: index%6 == 0 && index%5 != 0,
 			}
 		})},
 		&Subscribe{Subscriptions: makeList(count, func(index int) Subscription {

@@ -17,3 +17,5 @@ That switch returns, and the address is back for 0.5 to 1.7 s.
 If a timeout waits in a paused reflector across another's restart, a VM that has returned meanwhile may be withdrawn until its next probe.
 
 **Tests:** `TestTimeoutCoversAHigherNumberFromBeforeTheStart`, and `journal/open/higher-number-*.yaml`, of which two were wrong in 30 and 6 of 30 timing streams.
+
+This repair and its unit test were replaced by [the dated timeout](../timeouts.md).

@@ -5,12 +5,19 @@ import (
 	"bilvane.example/evpn/internal/wire"
 )
 
+// receiveAttachments takes the switch's own records last, because their successors depend on those of the siblings.
 func (s *Set) receiveAttachments(now fabric.Instant, records []fabric.Attachment) {
+	for index := range records {
+		if record := &records[index]; record.Switch != s.Config.RouterID {
+			s.paths.ApplyAttachment(now, record)
+		}
+	}
 	for index := range records {
 		record := &records[index]
 		if record.Switch != s.Config.RouterID {
-			s.paths.ApplyAttachment(now, record)
-		} else if l := s.links.Find(record.Rack); l == nil {
+			continue
+		}
+		if l := s.links.Find(record.Rack); l == nil {
 			s.AdvertiseRemoval(now, *record)
 		} else {
 			s.links.SupersedeAttachment(now, l, record)

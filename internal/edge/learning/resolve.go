@@ -39,7 +39,7 @@ func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *t
 	}
 	binding, location := tenant.ResolveIP(target)
 	switch {
-	case location == fabric.NoRack || binding.MAC == requester:
+	case location == fabric.NoRack || binding.MAC == requester || prober.paths.GetExpiredRacks().Contains(location):
 		return false
 	case binding.Sequence != 0 && !prober.IsMeshComplete():
 		// The IP may have failed over to a MAC whose switches this one does not hear.

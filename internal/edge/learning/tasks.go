@@ -82,6 +82,8 @@ type task struct {
 
 	// agedRecord is what the table had when an aging task last read it.
 	agedRecord fabric.Address
+	// hasExpired means that agedRecord has outlasted the expiry of its rack, and the rack has not been asked for it since.
+	hasExpired bool
 
 	// route is what is being advertised, and isManaged whether the rack awaits a verdict on it.
 	route     feeds.Route

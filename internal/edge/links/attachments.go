@@ -1,6 +1,7 @@
 package links
 
 import (
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -18,17 +19,19 @@ func (s *Set) ListAnnounced() (records []fabric.Attachment) {
 // SupersedeAttachment handles a reflector's record of l. A higher one is from before a restart, so the present state must go above it.
 func (s *Set) SupersedeAttachment(now fabric.Instant, l *Link, record *fabric.Attachment) {
 	if record.Supersedes(&l.attachment) {
-		l.attachment.Sequence, l.damping.endsAt = record.Sequence, 0
+		l.attachment.Sequence, l.attachment.IsExpired, l.damping.endsAt = record.Sequence, record.IsExpired, 0
 		s.setLinkState(now, l, l.attachment.State)
 	}
 }
 
-// RepeatAttachment advertises the state of l under a new version, unless a record is about to be sent anyway.
-func (s *Set) RepeatAttachment(now fabric.Instant, l *Link) {
-	if l.isAnnounced && !l.isUnsent {
-		s.setLinkState(now, l, l.attachment.State)
-	}
+// SetExpired advertises l, which is down, with isExpired as its fabric.Attachment.IsExpired.
+func (s *Set) SetExpired(now fabric.Instant, l *Link, isExpired bool) {
+	l.attachment.IsExpired = isExpired
+	s.renewAttachment(now, l)
 }
+
+// IsRackHeard reports whether BFD packets arrive on l, although it is down.
+func (l *Link) IsRackHeard() bool { return l.bfd.GetState() == bfd.Init }
 
 func (s *Set) updateLinkState(now fabric.Instant, l *Link) {
 	l.signalAnnouncementRequest()
@@ -48,8 +51,16 @@ func (s *Set) setLinkState(now fabric.Instant, l *Link, state fabric.LinkState) 
 		s.onLinkUp(now)
 	}
 	l.damping.recordChange(now, l.attachment.State, state)
-	l.attachment.State, l.isUnsent, l.isAnnounced = state, true, true
+	l.attachment.State = state
 	l.attachment.IsUntested = l.attachment.IsUntested && state == fabric.LinkDown
+	// The new record is the rack's latest, which decides its expiry.
+	l.attachment.IsExpired = s.topology.IsExpiredWith(&l.attachment)
+	s.renewAttachment(now, l)
+}
+
+// renewAttachment gives the record of l a new version, and queues it for the reflectors.
+func (s *Set) renewAttachment(now fabric.Instant, l *Link) {
+	l.isUnsent, l.isAnnounced = true, true
 	if l.attachment.Sequence++; s.Clock.IsEstablished() {
 		l.attachment.Sequence = max(l.attachment.Sequence, fabric.Sequence(s.Clock.Read(now)))
 	}

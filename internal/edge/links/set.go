@@ -21,6 +21,8 @@ type Topology interface {
 	ApplyAttachment(now fabric.Instant, record *fabric.Attachment)
 	// HasSibling reports whether another reachable switch has a link to rack in state or a better one.
 	HasSibling(rack fabric.RackID, state fabric.LinkState) bool
+	// IsExpiredWith reports whether the rack of own is expired if own is the record of this switch's link.
+	IsExpiredWith(own *fabric.Attachment) bool
 	// GetReach returns the result of the latest survey.
 	GetReach() Reach
 	// KnowsOtherSwitch reports whether a survey could have a witness.

@@ -54,9 +54,10 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 		s.WithdrawalLatency.AddReplacement(s.Clock.Read(now), m.sequence, record.Sequence)
 	}
 	if rack.Link != nil {
-		s.onLocalAttachment(now, rack.ID, r != s.topology.self && m.sequence != 0 && record.State == m.state)
+		s.onLocalAttachment(rack.ID)
 	}
-	m.sequence, m.state, m.isUntested, m.isOutdated = record.Sequence, record.State, record.IsUntested, false
+	m.sequence, m.state, m.isUntested, m.isExpired, m.isOutdated = record.Sequence, record.State, record.IsUntested, record.IsExpired, false
+	s.topology.updateExpiry(rack)
 	if record.Sequence >= r.endpointSequence {
 		r.Endpoint, r.endpointSequence = record.Endpoint, record.Sequence
 	}
@@ -88,6 +89,7 @@ func (s *Selector) applyRemoval(now fabric.Instant, record *fabric.Attachment) {
 	m.state, m.remote.racks = fabric.LinkDown, slices.DeleteFunc(m.remote.racks, func(other *Rack) bool { return other == rack })
 	s.updateNextHops(now, rack)
 	rack.members = slices.Delete(rack.members, index, index+1)
+	t.updateExpiry(rack)
 }
 
 // forgetRemoval reports whether record, of a link that is no member of its rack, supersedes any removal of that link.

@@ -26,8 +26,7 @@ type Selector struct {
 }
 
 // AttachmentHandler is called for each applied record of a rack that has a link to this switch.
-// isRepeat means that the record is a sibling's, and has the state of its previous one.
-type AttachmentHandler func(now fabric.Instant, rack fabric.RackID, isRepeat bool)
+type AttachmentHandler func(rack fabric.RackID)
 
 // MakeSelector returns a selector that knows only this switch.
 func MakeSelector(d *device.Device, localLinks *links.Set, onLocalAttachment AttachmentHandler) Selector {

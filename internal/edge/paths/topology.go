@@ -26,6 +26,9 @@ type topology struct {
 	digest  fabric.AttachmentDigests
 	// removed holds the version of each link whose latest record is a removal.
 	removed map[attachmentKey]fabric.Sequence
+	// expiryVersion rises at each change of expired.
+	expired       fabric.ExpiredRacks
+	expiryVersion uint32
 }
 
 type attachmentKey struct {
@@ -60,6 +63,7 @@ type member struct {
 	state      fabric.LinkState
 	isNextHop  bool
 	isUntested bool
+	isExpired  bool
 	// hasLossyLink means that the latest PathReply of the switch since its record has called the link lossy or unusable.
 	hasLossyLink bool
 	// isOutdated means that sequence is from before a jump back of fabric time, and orders no later record.

@@ -1,0 +1,90 @@
+package learning
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// PropagationTime is the time in which a rack's switches learn that a sibling's link has returned, through BFD, damping and the feeds.
+const PropagationTime = 1500 * time.Millisecond
+
+// rackWatch is what the aging of one rack's addresses depends on.
+type rackWatch struct {
+	link *links.Link
+	rack *paths.Rack
+	// distributingSince is zero unless the rack sends on the link. Only then do replies arrive without
+	// a sibling's relay, which a partition may block.
+	distributingSince fabric.Instant
+	// unattachedAt is since when every link of the rack is known to be down.
+	unattachedAt fabric.Instant
+	// expiredUntil is the last time at which the rack was expired. It is zero once its return has been handled.
+	expiredUntil fabric.Instant
+}
+
+// RestartExpiry follows a new attachment or address in rack, which has a link here. An address shows that the rack is attached,
+// even while the record of its link is damped.
+func (learner *Learner) RestartExpiry(rack fabric.RackID) { learner.getWatch(rack).unattachedAt = 0 }
+
+// advanceExpiry marks the link of w once its rack has been unattached for the address timeout, and for as long as the rack is expired.
+func (learner *Learner) advanceExpiry(now fabric.Instant, w *rackWatch) {
+	l, isConnected := w.link, learner.IsServing && learner.IsOnline
+	if l.IsWorking() {
+		if w.unattachedAt = 0; w.expiredUntil != 0 && isConnected {
+			learner.verifyReturnedRack(now, w)
+		}
+		return
+	}
+	// After a stall, as without a reflector, a sibling's link may have returned unseen.
+	if !isConnected || learner.Stall.GetLateness(now) >= bfd.DetectMultiplier*learner.Config.BFDInterval || !w.rack.IsKnownUnattached() {
+		w.unattachedAt = 0
+	} else if w.unattachedAt == 0 {
+		w.unattachedAt = now
+	}
+	isDue := w.unattachedAt != 0 && now.Sub(w.unattachedAt) >= learner.Config.AddressTimeout+PropagationTime
+	isExpired := (isDue || learner.paths.GetExpiredRacks().Contains(l.Rack)) && !l.IsRackHeard()
+	if isExpired {
+		w.expiredUntil = now
+	}
+	if isExpired == l.GetAttachment().IsExpired {
+		return
+	}
+	if learner.links.SetExpired(now, l, isExpired); isExpired && w.rack.GetFirstMember() == learner.paths.GetSelf() {
+		learner.Counters.Expired += uint64(l.Usage.AddressCount)
+	}
+}
+
+// verifyReturnedRack asks a rack that was expired for each of its addresses. Those that it does not host have had their timeout.
+// A link that follows the rack's return by over PropagationTime leaves that to a sibling.
+func (learner *Learner) verifyReturnedRack(now fabric.Instant, w *rackWatch) {
+	isRecent := now.Sub(w.expiredUntil) <= PropagationTime
+	if w.expiredUntil = 0; !isRecent {
+		return
+	}
+	var records []fabric.Address
+	for _, tenant := range learner.tenants.List((*tenants.Segment).HasLocalAddress) {
+		records = tenant.AppendTracked(records[:0])
+		for _, record := range records {
+			current := learner.tasks[localKey{record.Key, record.Rack}]
+			if record.Location() != w.link.Rack || current != nil && current.purpose != purposeAge {
+				continue
+			}
+			if t := learner.startAging(now, w.link, tenant, record.Key); t != nil {
+				t.agedRecord, t.startedAt, t.hasExpired = record, now, true
+			}
+		}
+	}
+}
+
+// offerRenumbering precedes the rejection of claim. Once the tombstone of a timeout would have been collected, a later VM with that
+// MAC may have any number. The record of an expired rack stays instead, so that VM takes its number.
+func (learner *Learner) offerRenumbering(l *links.Link, claim, winner *fabric.Address) {
+	if _, isKnown := learner.tenants.GetAddressView().Present(*winner, true); !isKnown && !claim.IsWithdrawn() && claim.GetClaimTime() > winner.GetClaimTime() {
+		learner.links.QueueVerdict(l, packet.NewRenumbering(claim.Key, winner.Sequence))
+	}
+}

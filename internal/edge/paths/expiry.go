@@ -1,0 +1,43 @@
+package paths
+
+import (
+	"iter"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// listLinks returns what decides the expiry of rack. own, unless it is nil, replaces the member with its switch.
+func (rack *Rack) listLinks(own *fabric.Attachment) iter.Seq[fabric.Attachment] {
+	return func(yield func(fabric.Attachment) bool) {
+		for index := range rack.members {
+			m := &rack.members[index]
+			link := fabric.Attachment{Sequence: m.sequence, State: m.state, IsExpired: m.isExpired}
+			if own != nil && own.Switch == m.id {
+				link = *own
+			}
+			if !yield(link) {
+				return
+			}
+		}
+	}
+}
+
+func (t *topology) updateExpiry(rack *Rack) {
+	mayBeExpired := t.expired.Contains(rack.ID) || slices.ContainsFunc(rack.members, func(m member) bool { return m.isExpired })
+	if mayBeExpired && t.expired.Update(rack.ID, rack.listLinks(nil)) {
+		t.expiryVersion++
+	}
+}
+
+// IsExpiredWith implements links.Topology.
+func (s *Selector) IsExpiredWith(own *fabric.Attachment) bool {
+	expiredAt, _ := fabric.FindExpiryTime(s.topology.getOrCreateRack(own.Rack).listLinks(own))
+	return expiredAt != 0
+}
+
+// GetExpiredRacks returns the racks that have expired. The result is valid until the next ApplyAttachment.
+func (s *Selector) GetExpiredRacks() fabric.ExpiredRacks { return s.topology.expired }
+
+// GetExpiryVersion returns a number that rises whenever a rack expires or returns.
+func (s *Selector) GetExpiryVersion() uint32 { return s.topology.expiryVersion }

@@ -1,0 +1,45 @@
+package reflector
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+)
+
+// updateExpiry follows a change of links, those of rack, and reports whether rack has expired or returned.
+func (t *addressIndex) updateExpiry(rack fabric.RackID, links []fabric.Attachment) bool {
+	return t.expired.Update(rack, slices.Values(links))
+}
+
+// countPresented returns the number of live addresses outside the expired racks.
+func (t *addressIndex) countPresented() int {
+	count := t.liveCount
+	for rack := range t.expired {
+		count -= t.getRack(rack).addressCount
+	}
+	return count
+}
+
+// GetAddressView returns how the reflector presents its records.
+func (r *Reflector) GetAddressView() fabric.AddressView {
+	return fabric.AddressView{Expired: r.addresses.expired, Floor: r.server.GetRetention().Horizon}
+}
+
+func (link *gatewayLink) GetExpiredRacks() fabric.ExpiredRacks {
+	return link.reflector.addresses.expired
+}
+
+// noteExpiry follows the expiry or the return of rack. It does nothing if link is nil.
+func (link *gatewayLink) noteExpiry(rack fabric.RackID) {
+	if link == nil {
+		return
+	}
+	var selected table.RackSet
+	selected.Add(rack)
+	for _, vni := range link.reflector.addresses.listRackSegments(rack) {
+		for _, record := range link.GetTable(vni).AppendAtRacks(nil, &selected) {
+			link.NoteExpiry(record.Key)
+		}
+	}
+}

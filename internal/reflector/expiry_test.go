@@ -1,0 +1,35 @@
+package reflector
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func TestOnlyTheRemovalOfAnExpiredRackWithdrawsItsAddresses(t *testing.T) {
+	f, record := newFixture(t), newAddress(100, 1, 1, 5)
+	f.send(f.first, newUpdate(record))
+	for index, step := range []struct {
+		link                     fabric.Attachment
+		isPresented, isWithdrawn bool
+	}{
+		{fabric.Attachment{IsExpired: true}, false, false},
+		{fabric.Attachment{State: fabric.LinkUp}, true, false},
+		{fabric.Attachment{IsRemoved: true}, true, false},
+		{fabric.Attachment{IsExpired: true}, false, false},
+		{fabric.Attachment{IsRemoved: true}, false, true},
+	} {
+		link := step.link
+		link.Rack, link.Switch, link.Endpoint, link.Sequence = 1, firstSwitch.RouterID, firstSwitch.Address, fabric.Sequence(f.GetFabricTime())
+		f.send(f.first, &wire.Attachments{Records: []fabric.Attachment{link}})
+		f.RunFor(10 * time.Second)
+		info, _ := f.reflector.GetAddress(record.Key)
+		stored, _ := f.reflector.server.GetAddress(record.Key)
+		count := f.reflector.GetStatus(f.Now).AddressCount
+		if (info.Location() == 1) != step.isPresented || (count == 1) != step.isPresented || stored.IsWithdrawn() != step.isWithdrawn {
+			t.Errorf("step %d: presented %+v, stored %+v and counted %d, expected %+v", index, info.Address, stored, count, step)
+		}
+	}
+}
