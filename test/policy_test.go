@@ -1,10 +1,12 @@
 package test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/portpolicy"
 )
@@ -133,4 +135,45 @@ func TestDeclaredPortServesDHCPAndRoutesOnlyIfAllowed(t *testing.T) {
 		nodes.expectCommand("vm update "+service.flag+formatVMFlags(1, 1), 0, "updated")
 		client.waitForSuccess(service.request)
 	}
+}
+
+// The first two have the tags of the switches' own probes.
+func TestGuestsMayHaveMACsOfProbes(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "ping")
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	var guests []*namespace
+	for index, mac := range []fabric.MAC{0xbe0a01000001, 0xbe0a02000001, 0xbe417c09d255} {
+		guest := newGuest(t, index+1)
+		guest.expectSuccess("ip link set eth0 address " + mac.String())
+		nodes.attachGuest(guest, 1+index%2, fmt.Sprintf("--vni 100 --ip 192.168.0.%d", index+1))
+		nodes.waitForLocation(mac, fabric.RackID(1+index%2))
+		guests = append(guests, guest)
+	}
+	for index, guest := range guests {
+		for _, prefix := range []string{"192.168.0.", "fd00::"} {
+			guest.waitForSuccess(fmt.Sprint("ping -c 1 -W 1 ", prefix, 1+(index+1)%len(guests)))
+		}
+	}
+}
+
+func TestUpdateOfConfiguredVMOutlastsRestart(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startNode("reflector", "reflector", reflectorConfig)
+	nodes.startSwitch(1, bothLinks)
+	startRack := func() {
+		nodes.startNode("rack", "rack1", `
+listen: HOST:1900
+racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}], vms: [{vni: 100, mac: "02:00:00:00:00:01", ip: 10.0.0.1}]}]`)
+		nodes.waitForOutput("vm list"+formatVMFlags(1, 1), "10.0.0.1")
+	}
+	startRack()
+	nodes.expectCommand("vm update --ips fd00::1"+formatVMFlags(1, 1), 2, "expected one of ips")
+	nodes.expectCommand("vm update --ips fd00::1"+formatVMFlags(1, 2), 2, "does not host")
+	nodes.expectCommand("vm update --ips 10.0.0.1,fd00::1"+formatVMFlags(1, 1), 0, "updated")
+	nodes.killNode("rack1")
+	startRack()
+	nodes.expectCommand("vm list"+formatVMFlags(1, 1), 0, "fd00::1")
 }

@@ -9,6 +9,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/portpolicy"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/tap"
 )
@@ -64,7 +65,8 @@ func (agent *Agent) restoreVM(record *decodedRecord) error {
 		return agent.restoreDetachment(record.Detached)
 	case record.IsConfigured && !agent.matchesConfiguration(&record.VM):
 		return errNotConfigured
-	case record.IsConfigured && record.State.IsActive() && record.TargetRack == fabric.NoRack && !record.HasExpiredDeparture:
+	case record.IsConfigured && record.State.IsActive() && record.TargetRack == fabric.NoRack && !record.HasExpiredDeparture &&
+		portpolicy.Equal(&record.Policy, new(portpolicy.Policy)):
 		// The rack has the VM from its configuration, and announces it with the others.
 		agent.host.RestoreStay(agent.getNow(), record.Rack, record.GetName().GetKey(), record.Sequence, record.Revision, record.StayTimes)
 		return nil

@@ -2,13 +2,13 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rack"
 )
 
 // UpdateVM serves admin.UpdateVM.
@@ -21,8 +21,9 @@ func (agent *Agent) UpdateVM(_ context.Context, request admin.UpdateRequest) (ad
 	}
 	saved := snapshot.saved
 	switch {
-	case snapshot.attached == nil:
-		return admin.VM{}, wrapVMError(name, errors.New("expected a VM that was attached"))
+	case snapshot.attached == nil && !snapshot.isConfigured:
+		// It is a further MAC of a port.
+		return admin.VM{}, wrapVMError(name, rack.ErrUnknownVM)
 	case saved.TargetRack != fabric.NoRack && !slices.Contains(request.UpdatedRacks, saved.TargetRack):
 		// The guest would otherwise get its former settings back when it arrives.
 		return admin.VM{}, wrapVMError(name, fmt.Errorf("its migration to rack %d is prepared, so update it there too: use --inventory or --to-admin, or updated_racks in the API", saved.TargetRack))
@@ -38,10 +39,16 @@ func (agent *Agent) UpdateVM(_ context.Context, request admin.UpdateRequest) (ad
 		return admin.VM{}, wrapVMError(name, err)
 	}
 	return saved.VM, agent.saveAndApply(name, &saved, func(now fabric.Instant) error {
-		snapshot.attached.origin.Policy = saved.Policy
+		if err := agent.host.UpdatePort(now, name.Rack, &settings); err != nil {
+			return err
+		}
+		if agent.attachments[name] == nil {
+			agent.attachments[name] = &attachment{origin: saved}
+		}
+		agent.attachments[name].origin.Policy = saved.Policy
 		// The rack may have changed the VM since the snapshot.
 		agent.markChanged(name)
-		return agent.host.UpdatePort(now, name.Rack, &settings)
+		return nil
 	})
 }
 

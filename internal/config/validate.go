@@ -188,7 +188,7 @@ func (host *RackHost) Validate(newError ErrorFunc) error {
 func (check *validator) requireVM(path string, vm VM) {
 	check.require(vm.VNI != 0 && vm.VNI <= fabric.MaxVNI, path+".vni", "VNI %d is out of range: expected 1 to %d", vm.VNI, fabric.MaxVNI)
 	check.require(vm.MAC != 0 && !vm.MAC.IsMulticast(), path+".mac", "expected a unicast MAC address, got %v", vm.MAC)
-	check.require(vm.MAC>>40 != fabric.ReservedMACPrefix, path+".mac", "%v is reserved: the switches' probes use the first octet %x", vm.MAC, fabric.ReservedMACPrefix)
+	check.require(!vm.MAC.IsReserved(), path+".mac", "%v is reserved: the fabric uses %s", vm.MAC, fabric.ReservedMACs)
 	check.require(vm.IP != 0, path+".ip", "required: expected an IPv4 address")
 	check.require(!vm.IP.Addr().IsMulticast() && vm.IP != math.MaxUint32, path+".ip", "%v is not a unicast address", vm.IP)
 	scope := fmt.Sprint("VNI ", vm.VNI)

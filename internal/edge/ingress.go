@@ -12,7 +12,7 @@ import (
 func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	s.links.CaptureFrame(l, p.VNI, p.Frame)
 	source, destination := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, packet.GetDestination(p.Frame)
-	if !packet.IsValidKey(source) {
+	if !packet.HasValidSource(p.VNI, p.Frame) {
 		s.device.Drops[node.DropMalformed]++
 		return
 	}
@@ -24,7 +24,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 		s.learner.ReceiveSearchReply(now, l, source, p)
 		return
 	}
-	if _, isProbeReply := packet.DecodeProbeMAC(destination); isProbeReply {
+	if packet.IsProbeReply(p.Frame) {
 		s.learner.ReceiveProbeReply(now, l, p, true)
 		return
 	}
@@ -57,9 +57,8 @@ func isGuestARP(p *packet.Packet, arp *packet.ARP) bool {
 func (s *Switch) forwardWithoutLearning(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	tenant, destination := s.tenants.Join(now, p.VNI), packet.GetDestination(p.Frame)
 	s.tenants.PrioritizeJoin(tenant)
-	_, isProbeReply := packet.DecodeProbeMAC(destination)
 	arp, isARP := packet.DecodeARP(p.Frame)
-	if isProbeReply || learning.IsSearchMAC(destination) || isARP && arp.IsGratuitous() && !isGuestARP(p, &arp) {
+	if packet.IsProbeReply(p.Frame) || isARP && arp.IsGratuitous() && !isGuestARP(p, &arp) {
 		s.device.Drops[node.DropNoTable]++
 		return
 	}

@@ -64,8 +64,11 @@ type MAC uint64
 // BroadcastMAC is ff:ff:ff:ff:ff:ff.
 const BroadcastMAC MAC = 1<<48 - 1
 
-// ReservedMACPrefix is the first octet of the addresses that switches use for probes. No VM may have it.
-const ReservedMACPrefix = 0xbe
+// ReservedMACs describes the addresses for which MAC.IsReserved holds.
+const ReservedMACs = "be:00:00:xx:xx:xx and be:ff:ff:xx:xx:xx"
+
+// IsReserved reports whether mac stands for a rack, or for a probe that no switch's tag identifies. No VM may have it.
+func (mac MAC) IsReserved() bool { return mac>>24 == 0xbe_00_00 || mac>>24 == 0xbe_ff_ff }
 
 // DecodeMAC reads the first 6 bytes of data.
 func DecodeMAC(data []byte) MAC {

@@ -105,8 +105,8 @@ func AppendRARPWithIP(buffer []byte, mac fabric.MAC, ip fabric.IPv4) []byte {
 
 const (
 	// probeMACPrefix is the first octet of a probe's source: unicast and locally administered.
-	// No VM may use a MAC address that starts with it.
-	probeMACPrefix = fabric.ReservedMACPrefix
+	// A VM's address may start with it too, so see IsProbe.
+	probeMACPrefix = 0xbe
 	// probeSenderIP is 169.254.255.1, which no host may configure (RFC 3927 section 2.1). With 0.0.0.0, a probe would
 	// make a host that is detecting conflicts give up its address (RFC 5227 section 2.1.1).
 	probeSenderIP fabric.IPv4 = 0xa9feff01
@@ -138,7 +138,7 @@ func GetSearchProbe() Probe {
 	return probe
 }
 
-// DecodeProbeMAC decodes the source of a probe or the destination of its reply.
+// DecodeProbeMAC decodes the source of a probe or the destination of its reply. isProbe means only that mac can be one.
 func DecodeProbeMAC(mac fabric.MAC) (probe Probe, isProbe bool) {
 	return Probe{Tag: uint16(mac >> 24), Nonce: uint32(mac) & MaxProbeNonce}, mac>>40 == probeMACPrefix
 }
@@ -166,10 +166,10 @@ func AppendSelfProbe(buffer []byte, request *ARP, target fabric.MAC) []byte {
 
 // AppendAddressProbe appends the probe request in the form that Linux answers whatever its reverse-path filter is, and also
 // on a macvlan. Its sender IP is zero, so it changes no ARP cache. Its hardware type is IEEE 802, which the conflict
-// detection of systemd and dhcpcd ignores.
+// detection of systemd and dhcpcd ignores. Its sender MAC is reserved, because no IP identifies its answer.
 func AppendAddressProbe(buffer []byte, request *ARP, target fabric.MAC) []byte {
 	start := len(buffer)
-	buffer = appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: request.SenderMAC, TargetIP: request.TargetIP})
+	buffer = appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: Probe{}.getMAC(), TargetIP: request.TargetIP})
 	copy(buffer[start+EthernetHeaderSize:], arpFormatIEEE802)
 	return buffer
 }

@@ -99,9 +99,8 @@ func decodeEntryPrefix(entry []byte) (key fabric.Key, sequence fabric.Sequence, 
 // IsValidKey reports whether key can be a VM's address: a valid VNI and a unicast MAC that is
 // neither zero nor reserved for probes.
 func IsValidKey(key fabric.Key) bool {
-	_, isProbe := DecodeProbeMAC(key.MAC)
 	return key.VNI != 0 && key.VNI <= fabric.MaxVNI &&
-		key.MAC != 0 && key.MAC <= fabric.BroadcastMAC && !key.MAC.IsMulticast() && !isProbe
+		key.MAC != 0 && key.MAC <= fabric.BroadcastMAC && !key.MAC.IsMulticast() && !key.MAC.IsReserved()
 }
 
 func appendAnnouncements(buffer []byte, announcements []Announcement) []byte {

@@ -175,6 +175,5 @@ func AppendIPProbe(buffer []byte, probe Probe, target fabric.MAC, targetIP fabri
 		// TargetMAC tells a rack that the announcement of a managed VM does not answer this probe.
 		return appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: probe.getMAC(), SenderIP: probeSenderIP, TargetMAC: target, TargetIP: ip})
 	}
-	sourceIP := fabric.IP{0: 0xfe, 1: 0x80, 8: probeMACPrefix, 14: byte(probe.Tag >> 8), 15: byte(probe.Tag)}
-	return AppendND(buffer, target, probe.getMAC(), &ND{SourceIP: sourceIP, DestinationIP: getSolicitedNodeIP(targetIP), TargetIP: targetIP, LinkMAC: probe.getMAC()})
+	return AppendND(buffer, target, probe.getMAC(), &ND{SourceIP: probe.getIPv6(), DestinationIP: getSolicitedNodeIP(targetIP), TargetIP: targetIP, LinkMAC: probe.getMAC()})
 }

@@ -67,7 +67,7 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 		return
 	}
 	source := packet.GetSource(current.frame)
-	if _, isProbe := packet.DecodeProbeMAC(source); isProbe && current.ingress == nil {
+	if packet.IsProbe(current.frame) && current.ingress == nil {
 		if request, _ := packet.DecodeARP(current.frame); request.Operation == packet.ARPRequest {
 			host.searchIP(now, rack, current.vni, &request)
 			return

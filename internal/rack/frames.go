@@ -108,7 +108,7 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input 
 		host.yieldFloatingMAC(now, rack, vni, frame)
 	}
 	delivery := Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame}
-	if _, isProbe := packet.DecodeProbeMAC(packet.GetSource(frame)); !isProbe {
+	if !packet.IsProbe(frame) {
 		host.deliverFrame(now, rack, delivery, input.CopyID)
 		return
 	}
@@ -165,7 +165,7 @@ func (host *Host) answerARP(now fabric.Instant, rack *rack, target *vm, request 
 	}
 	if !target.isUnverified() {
 		target.seenAt = now
-	} else if _, isProbe := packet.DecodeProbeMAC(request.SenderMAC); isProbe {
+	} else if request.IsProbe() {
 		return false
 	}
 	host.frame = packet.AppendARPReply(host.frame[:0], request, target.key.MAC)

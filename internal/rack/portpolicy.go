@@ -18,7 +18,7 @@ func (rack *rack) checkPortFrame(port *attachedPort, frame []byte) portpolicy.Re
 	switch {
 	case len(frame) < packet.EthernetHeaderSize:
 		return portpolicy.FrameSize
-	case !rack.mayUseMAC(port, packet.GetSource(frame)):
+	case !rack.mayUseMAC(port, packet.GetSource(frame)) || packet.IsProbe(frame):
 		return portpolicy.SourceMAC
 	case packet.IsLinkConstrained(packet.GetDestination(frame)):
 		return portpolicy.LinkConstrained
@@ -90,6 +90,10 @@ func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arr
 	previous := port.listedMACs
 	if port.setSettings(settings); entry.activity == activityActive && slices.ContainsFunc(settings.MACs, func(mac fabric.MAC) bool { return !slices.Contains(previous, mac) }) {
 		host.announceFloatingMACs(now, rack, port)
+	}
+	// announceFloatingMACs may have moved the entries.
+	if entry = &rack.vms.entries[index]; entry.isAccepted {
+		host.claimDeclaredIPs(now, rack, entry)
 	}
 	return nil
 }

@@ -56,9 +56,7 @@ func (prober *guestProber) addProbe(probe openProbe) {
 
 // isProbeReply also recognizes the answer to packet.AppendSelfProbe.
 func isProbeReply(frame []byte) bool {
-	destination := packet.GetDestination(frame)
-	_, isProbe := packet.DecodeProbeMAC(destination)
-	return isProbe || destination == packet.GetSource(frame)
+	return packet.IsProbeReply(frame) || packet.GetDestination(frame) == packet.GetSource(frame)
 }
 
 // handleProbe serves a unicast frame from a probe MAC, which has arrived on ingress. isSuperseded means that the

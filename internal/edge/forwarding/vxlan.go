@@ -46,7 +46,7 @@ func (f *Forwarder) ReceiveVXLAN(now fabric.Instant, from fabric.Endpoint, paylo
 	}
 	vni, frame, err := packet.DecodeVXLAN(payload)
 	switch {
-	case err != nil || !packet.IsValidKey(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}):
+	case err != nil || !packet.HasValidSource(vni, frame):
 		f.Drops[node.DropMalformed]++
 	case f.IsOversize(frame):
 		f.rejectVXLANFrame(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
