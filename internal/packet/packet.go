@@ -45,13 +45,14 @@ type Kind uint8
 
 const (
 	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, IsFromPort, IsNewStay, IsDeclared,
-	// AwaitsReturn, Presence, Stamp, CopyID, Frame.
+	// AwaitsReturn, Presence, Stamp or
+	// from a rack SendTime, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
 	// IsRedirected, Sender, EchoToken, CopyID or ExcludedRack, Frame.
 	KindUnicast
 	// KindBroadcast is a tunneled frame for the racks that it names: VNI, Ingress, SourceRack,
-	// Racks, IsRedirected, IsForced, Sender, EchoToken, Frame.
+	// Racks, IsRedirected, IsForced, Sender, EchoToken, SendTime in place of the stamp, Frame.
 	KindBroadcast
 	// KindEchoRequest asks a tunnel endpoint for a KindEchoReply: Sender, EchoToken, IsAlert, ProbeSize.
 	KindEchoRequest
@@ -145,6 +146,7 @@ const (
 	// These reuse a bit that their kind does not otherwise define.
 	flagFromPort     = flagForced
 	flagDeclared     = flagRelayed
+	flagDated        = flagOptional
 	flagAwaitsReturn = flagRedirected
 	flagLossy        = flagAlert
 	flagReceipts     = flagSuperseded
@@ -234,6 +236,7 @@ type Packet struct {
 	HasRevisions bool
 	Quality      LinkQuality
 	Stamp        Stamp
+	SendTime     SendTime
 	VNI          fabric.VNI
 	// Rack is the rack of the link, or the destination of KindUnicast.
 	Rack       fabric.RackID
@@ -355,6 +358,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	case KindLinkFrame:
 		flags = flags&^(flagFromPort|flagNewStay|flagDeclared|flagAwaitsReturn) | selectFlag(packet.IsFromPort, flagFromPort) |
 			selectFlag(packet.IsNewStay, flagNewStay) | selectFlag(packet.IsDeclared, flagDeclared) | selectFlag(packet.AwaitsReturn, flagAwaitsReturn)
+		flags = flags&^flagDated | selectFlag(packet.SendTime != 0, flagDated)
 	case KindProbeRelay:
 		flags = flags&^(flagNewStay|flagDeclared) | selectFlag(packet.IsNewStay, flagNewStay) | selectFlag(packet.IsDeclared, flagDeclared)
 	case KindPathRequest:
@@ -365,7 +369,9 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	}
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
 		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
-	if packet.Kind.hasStamp() {
+	if packet.Kind.hasSendTime(flags) {
+		option |= uint64(packet.SendTime)
+	} else if packet.Kind.hasStamp() {
 		option |= uint64(packet.Stamp)
 	}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, geneve), option)
@@ -373,7 +379,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 
 // flagMasks holds the flags that each kind defines.
 var flagMasks = [len(headerSizes)]byte{
-	KindLinkFrame:  flagManaged | flagRepeat | flagSuperseded | flagFromPort | flagNewStay | flagDeclared | flagAwaitsReturn,
+	KindLinkFrame:  flagManaged | flagRepeat | flagSuperseded | flagFromPort | flagNewStay | flagDated | flagDeclared | flagAwaitsReturn,
 	KindProbeRelay: flagManaged | flagRepeat | flagOptional | flagNewStay | flagDeclared,
 	KindUnicast:    flagRedirected, KindBroadcast: flagRedirected | flagForced,
 	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed | flagRevisions, KindPathReply: flagRelayed | flagLossy | flagReceipts,
@@ -529,14 +535,16 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 		packet.IsDeclared, packet.AwaitsReturn = flags&flagDeclared != 0, flags&flagAwaitsReturn != 0
 		flags &^= flagDeclared | flagAwaitsReturn
 	}
-	if packet.Kind, packet.Stamp = kind, 0; kind.hasStamp() {
+	if packet.Kind, packet.Stamp, packet.SendTime = kind, 0, 0; kind.hasSendTime(flags) {
+		packet.SendTime = SendTime(binary.BigEndian.Uint16(payload[14:]))
+	} else if kind.hasStamp() {
 		packet.Stamp = Stamp(binary.BigEndian.Uint16(payload[14:]))
 	}
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = kind != KindPathRequest && flags&flagManaged != 0, flags&flagRedirected != 0, kind == KindBroadcast && flags&flagForced != 0
 	packet.IsFromPort, packet.IsLossy, packet.ProbeSize = kind == KindLinkFrame && flags&flagFromPort != 0, kind == KindPathReply && flags&flagLossy != 0, 0
 	packet.IsNewStay = (kind == KindLinkFrame || kind == KindProbeRelay) && flags&flagNewStay != 0
 	packet.HasRevisions = kind == KindPathRequest && flags&flagRevisions != 0
-	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, kind == KindLinkFrame && flags&flagSuperseded != 0
+	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, kind == KindProbeRelay && flags&flagOptional != 0, kind == KindLinkFrame && flags&flagSuperseded != 0
 	packet.AcceptsReceipts = kind == KindPathReply && flags&flagReceipts != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, kind == KindEchoRequest && flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0

@@ -125,7 +125,9 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 	rack.recordArrival(now, entry)
 	rack.startTimer(now, index, true)
 	if port := rack.ports.byKey[entry.key]; port != nil {
-		owner = port.key
+		if owner = port.key; owner == entry.key && previous != activityActive {
+			port.migratedAt = now
+		}
 	}
 	if previous != activityActive {
 		host.observeChange(rack.id, owner)

@@ -53,7 +53,7 @@ func (host *Host) deliverOnBehalf(now fabric.Instant, rack *rack, vni fabric.VNI
 		ingress = ingress.backup
 	}
 	if target, isTaken := rack.findTarget(vni, frame); isTaken {
-		host.deliverLocally(now, rack, vni, ingress, target, frame)
+		host.deliverLocally(now, now, rack, vni, ingress, target, frame)
 	}
 }
 

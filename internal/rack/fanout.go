@@ -22,9 +22,10 @@ type fanOut struct {
 	rack fabric.RackID
 	vni  fabric.VNI
 	// ingress is nil for a frame from a link.
-	ingress   *attachedPort
-	arrivedAt fabric.Instant
-	frame     []byte
+	ingress *attachedPort
+	// sentAt is when the frame entered the fabric, or this rack if that is unknown.
+	sentAt fabric.Instant
+	frame  []byte
 }
 
 type fanOutQueue struct {
@@ -77,8 +78,8 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 	// A port that has a floating MAC must get the frames that another rack sends from it: they end its role as VRRP master.
 	for _, port := range rack.ports.byVNI[current.vni] {
 		owner := rack.vms.findActive(port.key)
-		// A guest that has migrated here since arrivedAt may have had the frame in its previous rack.
-		isForOwner := owner != nil && port.key.MAC != source && (!owner.isMigration || owner.presentAt <= current.arrivedAt)
+		// A guest that has migrated here since sentAt may have had the frame in its previous rack.
+		isForOwner := owner != nil && port.key.MAC != source && port.migratedAt <= current.sentAt
 		if port != current.ingress && (isForOwner || owner == nil && rack.hasLiveFloatingMAC(port)) {
 			if host.writeToPort(port, current.frame); isForOwner && claim.Kind == packet.ClaimByAnnouncement {
 				host.defendDeclaration(now, rack, port, owner, claim.IP)

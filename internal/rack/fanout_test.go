@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rack/racktest"
 )
 
 func TestBurstOfBroadcastsIsPacedAndTakesTurns(t *testing.T) {
@@ -20,7 +22,7 @@ func TestBurstOfBroadcastsIsPacedAndTakesTurns(t *testing.T) {
 	f.RunFor(time.Second)
 	sendBroadcast := func(vni fabric.VNI, number int) {
 		frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: 2<<40 | 0xffff, DestinationMAC: fabric.BroadcastMAC, Payload: []byte{byte(number)}})
-		f.host.startFanOut(f.Now, f.host.racksByID[testRack], fanOut{rack: testRack, vni: vni, arrivedAt: f.Now, frame: frame})
+		f.host.startFanOut(f.Now, f.host.racksByID[testRack], fanOut{rack: testRack, vni: vni, sentAt: f.Now, frame: frame})
 	}
 	for number := range burstSize {
 		sendBroadcast(testVNI, number)
@@ -37,5 +39,45 @@ func TestBurstOfBroadcastsIsPacedAndTakesTurns(t *testing.T) {
 		if count := len(ports[index].frames); count != burstSize {
 			t.Fatalf("port %d got %d frames, expected %d", index, count, burstSize)
 		}
+	}
+}
+
+func TestMigratedGuestGetsNoBroadcastFromBeforeItsArrival(t *testing.T) {
+	vm := makeVM(1, true)
+	for name, test := range map[string]struct {
+		arrival       Arrival
+		expectedCount int
+	}{
+		"prepared": {Arrival{VM: vm, State: node.VMInactive}, 2},
+		"moved":    {Arrival{VM: vm, IsMigration: true}, 2},
+		"booted":   {Arrival{VM: vm}, 3},
+	} {
+		f, port := newPortFixture(t, test.arrival)
+		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindHoldover, ReceivedAt: racktest.WallClock})
+		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+		f.RunFor(time.Second)
+		// The first frame of the guest begins no further migration.
+		f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC))
+		port.frames = nil
+		for _, sentAt := range []fabric.Timestamp{racktest.WallClock.Add(-2 * time.Millisecond), racktest.WallClock, 0} {
+			presence := packet.Presence{Epoch: 1, SeenAt: fabric.Timestamp(packet.NewSendTime(sentAt))}
+			f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, Presence: presence, Frame: packet.AppendRARP(nil, 2)})
+		}
+		if len(port.frames) != test.expectedCount {
+			t.Errorf("%s: the port got %d broadcasts, expected %d", name, len(port.frames), test.expectedCount)
+		}
+	}
+}
+
+func TestRackDatesBroadcastThatAnotherPortHasGot(t *testing.T) {
+	vm := makeVM(1, true)
+	f, _ := newPortFixture(t, Arrival{VM: vm})
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindHoldover, ReceivedAt: racktest.WallClock})
+	for index, expected := range []packet.SendTime{0, packet.NewSendTime(racktest.WallClock)} {
+		f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC))
+		if sent := f.takeKind(packet.KindLinkFrame); len(sent) != 1 || sent[0].SendTime != expected {
+			t.Errorf("with %d other ports the rack has sent %+v, expected one frame with the SendTime %d", index, sent, expected)
+		}
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(2+index, true), Port: &recordingPort{}}))
 	}
 }

@@ -2,6 +2,7 @@ package rack
 
 import (
 	"errors"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
@@ -23,6 +24,8 @@ type Delivery struct {
 	Frame []byte
 	// IsTaken reports whether the rack hosts the destination or, for a group address, any VM of VNI.
 	IsTaken bool
+	// age is how long a multicast frame has been in the fabric, at least.
+	age time.Duration
 }
 
 // SetReceiver sets the function that sees every frame delivered into a rack, duplicates and frames
@@ -92,9 +95,20 @@ func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, fram
 		IsFromPort: origin != originRack, AwaitsReturn: origin == originPortUnreviewed, IsDeclared: rack.hasDeclaredClaim(source, frame),
 		Presence: presence, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
 	}
+	if output.IsFromPort && packet.GetDestination(frame).IsMulticast() && len(rack.ports.byVNI[output.VNI]) > 1 {
+		host.dateFrame(now, rack, link, &output)
+	}
 	host.retainCopy(now, rack, link, &output)
 	host.sendPacket(link, &output)
 	return link
+}
+
+// dateFrame precedes the sending of a multicast frame that other ports of rack get at once. One of their guests may migrate
+// before the switch reads it. The date displaces the stamp, so that gets a datagram of its own.
+func (host *Host) dateFrame(now fabric.Instant, rack *rack, link *link, output *packet.Packet) {
+	if output.SendTime = packet.NewSendTime(rack.holdover.Read(now)); output.SendTime != 0 && output.Stamp != 0 {
+		host.sendPacket(link, &packet.Packet{Kind: packet.KindLinkProbe, Rack: rack.id, Stamp: output.Stamp, ProbeSize: len(output.Frame)})
+	}
 }
 
 func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input *packet.Packet) {
@@ -108,13 +122,14 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input 
 		host.yieldFloatingMAC(now, rack, vni, frame)
 	}
 	delivery := Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame}
+	delivery.age = packet.SendTime(input.Presence.SeenAt).GetAge(rack.holdover.Read(now))
 	if !packet.IsProbe(frame) {
 		host.deliverFrame(now, rack, delivery, input.CopyID)
 		return
 	}
 	_, delivery.IsTaken = rack.findTarget(vni, frame)
 	if packet.GetDestination(frame).IsMulticast() {
-		host.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, arrivedAt: now, frame: frame})
+		host.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, sentAt: now, frame: frame})
 	} else {
 		host.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
 	}
@@ -132,7 +147,7 @@ func (rack *rack) findTarget(vni fabric.VNI, frame []byte) (target *vm, isTaken 
 func (host *Host) deliverFrame(now fabric.Instant, rack *rack, delivery Delivery, id packet.CopyID) {
 	var target *vm
 	if target, delivery.IsTaken = rack.findTarget(delivery.VNI, delivery.Frame); delivery.IsTaken {
-		host.deliverLocally(now, rack, delivery.VNI, nil, target, delivery.Frame)
+		host.deliverLocally(now, now.Add(-delivery.age), rack, delivery.VNI, nil, target, delivery.Frame)
 	} else if host.deferFrame(now, rack, delivery, id) {
 		return
 	}
@@ -140,9 +155,9 @@ func (host *Host) deliverFrame(now fabric.Instant, rack *rack, delivery Delivery
 }
 
 // deliverLocally passes frame to target, or to every VM of vni if target is nil. ingress is nil for a frame from a link.
-func (host *Host) deliverLocally(now fabric.Instant, rack *rack, vni fabric.VNI, ingress *attachedPort, target *vm, frame []byte) {
+func (host *Host) deliverLocally(now, sentAt fabric.Instant, rack *rack, vni fabric.VNI, ingress *attachedPort, target *vm, frame []byte) {
 	if target == nil {
-		host.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, ingress: ingress, arrivedAt: now, frame: frame})
+		host.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, ingress: ingress, sentAt: sentAt, frame: frame})
 	} else {
 		host.writeToDestination(rack, vni, ingress, frame)
 	}

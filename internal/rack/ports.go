@@ -35,6 +35,8 @@ type attachedPort struct {
 	// probeTargets is that of VMStatus. It last changed at probeTargetChangedAt.
 	probeTargets         []packet.ProbeTarget
 	probeTargetChangedAt fabric.Instant
+	// migratedAt is when the guest last came from another rack, or zero.
+	migratedAt fabric.Instant
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt fabric.Instant
 	prober       guestProber
@@ -121,7 +123,7 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		host.sendLinkFrame(now, rack, source, frame, originPort)
 	}
 	if target != nil || destination.IsMulticast() {
-		host.deliverLocally(now, rack, key.VNI, port, target, frame)
+		host.deliverLocally(now, now, rack, key.VNI, port, target, frame)
 	}
 	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
 		host.suggestFloatingMAC(now, rack, port, mac)

@@ -5,7 +5,7 @@
 - **Got:** It reads the old rack's copy before it stops, and the new rack's after it has resumed.
 - **Cause:** Each rack gets one copy, and the new one cannot know what the old one has delivered.
 
-## Open
+## Attempts in 0.3
 
 Found by an independent tester (a model). Each rack still gets one copy, as promise 1 requires.
 
@@ -17,4 +17,16 @@ Found by an independent tester (a model). Each rack still gets one copy, as prom
 | The old rack tells the new one what it has delivered | not built. It needs an ID in each broadcast and a protocol between racks, and a rack cannot see which frames in a hypervisor's device the guest has read |
 | The same, with digests of the frames in the response of `vm detach` | not built. A repeated ARP request or gratuitous ARP has the same bytes, and would be dropped as a duplicate |
 
-Test: `test/bugs/history/queued-broadcasts-reach-migrated-guest-twice.py`, an expected failure. `test/blackbox` counts it in `migrant_duplicates`.
+Test: `test/bugs/history/queued-broadcasts-reach-migrated-guest-twice.py`. `test/blackbox` counts it in `migrant_duplicates`.
+
+## Fix
+
+The third attempt was built after all. Exactly once is out of reach, because no rack sees what the guest has read, so the choice is between at most once and at least once.
+A migrating guest already misses each broadcast of its downtime, so its protocols must tolerate a loss. The send time extends that interval by one path delay.
+
+- It takes the 2 bytes of the stamp, which a Broadcast did not use, so no header grows. The presence carries it on the link, because a rack process of 0.3 would acknowledge a stamp.
+- A date from the ingress alone is too late for a sender in the source rack: the guest reads the local copy at once, and the frame may wait before its switch. So that rack dates it.
+  `Presence.SeenAt` was no substitute: it is the previous poll of the loop, which can be a BFD interval earlier, and would drop fresh frames.
+- The arrival is now a time of the port. `presentAt` also moves at the guest's first frame, and would have dropped the broadcasts in flight at that moment.
+
+**Cost:** a broadcast that is delayed towards both racks until after the arrival is lost. A duplicate remains if the clocks differ by more than the downtime plus the delay to the old rack, or if a frame takes over 8 s.

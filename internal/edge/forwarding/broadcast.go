@@ -159,7 +159,7 @@ func (f *Forwarder) takeCopies(p *packet.Packet) flood {
 }
 
 func makeBroadcastHeader(p *packet.Packet) packet.Packet {
-	return packet.Packet{Kind: packet.KindBroadcast, VNI: p.VNI, Ingress: p.Ingress, SourceRack: p.SourceRack, Frame: p.Frame}
+	return packet.Packet{Kind: packet.KindBroadcast, VNI: p.VNI, Ingress: p.Ingress, SourceRack: p.SourceRack, SendTime: p.SendTime, Frame: p.Frame}
 }
 
 // tunnelCopies sends and removes up to maxCount copies of current.

@@ -26,6 +26,7 @@ type queuedFlood struct {
 	ingress    fabric.RouterID
 	sourceRack fabric.RackID
 	vni        fabric.VNI
+	sendTime   packet.SendTime
 	frame      []byte
 }
 
@@ -45,6 +46,9 @@ func (queue *floodQueue) hasBudget() bool {
 func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
 	f.Counters.Flooded++
 	header := makeBroadcastHeader(p)
+	if header.SendTime == 0 && !f.Clock.IsProvisional() {
+		header.SendTime = packet.NewSendTime(f.Clock.Read(now))
+	}
 	f.floodAfterJoin(now, tenant, &header, now)
 }
 
@@ -57,7 +61,7 @@ func (f *Forwarder) floodAfterJoin(now fabric.Instant, tenant *tenants.Segment, 
 	case queue.hasBudget() && !queue.pending.HasKey(p.VNI):
 		f.startFlood(now, tenant, p)
 	case queue.pending.HasRoom(p.VNI, floodQueueCapacity):
-		queue.pending.Push(p.VNI, queuedFlood{ingress: p.Ingress, sourceRack: p.SourceRack, vni: p.VNI, frame: slices.Clone(p.Frame)})
+		queue.pending.Push(p.VNI, queuedFlood{ingress: p.Ingress, sourceRack: p.SourceRack, vni: p.VNI, sendTime: p.SendTime, frame: slices.Clone(p.Frame)})
 	default:
 		f.Drops[node.DropFloodQueue]++
 	}
@@ -81,7 +85,7 @@ func (f *Forwarder) ContinueFloods(now fabric.Instant) fabric.Instant {
 	for queue.rackCount = 0; queue.hasBudget() && queue.pending.Count() > 0; {
 		next := queue.pending.Pop()
 		if tenant := f.tenants.Find(next.vni); tenant != nil {
-			f.startFlood(now, tenant, &packet.Packet{Kind: packet.KindBroadcast, VNI: next.vni, Ingress: next.ingress, SourceRack: next.sourceRack, Frame: next.frame})
+			f.startFlood(now, tenant, &packet.Packet{Kind: packet.KindBroadcast, VNI: next.vni, Ingress: next.ingress, SourceRack: next.sourceRack, SendTime: next.sendTime, Frame: next.frame})
 		}
 	}
 	if queue.rackCount = 0; queue.pending.Count() > 0 || len(queue.unfinished.copies) > 0 {

@@ -121,7 +121,7 @@ func (f *Forwarder) addHeld(now fabric.Instant, p *packet.Packet, rack fabric.Ra
 	queue.rackCounts[key]++
 	queue.packets = append(queue.packets, heldPacket{heldAt: arrivedAt, packet: packet.Packet{
 		Kind: p.Kind, VNI: p.VNI, Rack: rack, SourceRack: p.SourceRack, Ingress: p.Ingress, Sequence: p.Sequence,
-		IsRedirected: p.IsRedirected, ExcludedRack: p.ExcludedRack, CopyID: p.CopyID, Frame: p.Frame,
+		IsRedirected: p.IsRedirected, ExcludedRack: p.ExcludedRack, CopyID: p.CopyID, SendTime: p.SendTime, Frame: p.Frame,
 	}})
 	return &queue.packets[len(queue.packets)-1].packet
 }
