@@ -24,3 +24,9 @@ So only a further MAC gets this form, in a unicast frame, and only with the retr
 [Two attempts](bugs/repeated-failover-counts-as-duplicate.md) to tell a failback from a duplicate failed, because a duplicate with `rp_filter` missed the probes too. It now answers.
 A superseded further MAC begins a new stay if it announces an IP at which it has missed every form. Any other frame continues the old stay,
 so a duplicate that ignores ARP is still reported unless it sends only announcements. `repeated_failover_counts_as_duplicate` and `duplicate_with_rp_filter_is_not_reported` both pass.
+
+## What remains
+
+A further MAC that sends nothing and answers no probe stays where it was. Several ports may list it, so an activation cannot claim it: the migration of its owner
+and that of an idle standby give the destination the same calls and the same frames, and the standby would take the MAC from a working owner.
+The same holds for an unmanaged guest that is attached ahead of its arrival. `vm activate` claims the port's own MAC without a probe.

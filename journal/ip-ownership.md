@@ -55,6 +55,9 @@ a rack probes its guest when another MAC announces a declared IP; and each answe
 **An activation claims a declared IP only if the guest answers.** Without that probe, the standby of a pair that both declare a service IP would be
 bound whenever it migrates, and the switches would answer with its MAC. An unbound IP is flooded, so the guest is reachable meanwhile.
 
+**A wrong guess:** that the former owner's ordinary frames could join its reclaim. The rack's probe of a declared IP then turned each reclaim into a fresh claim, so two guests
+that declare one IP took turns: the earlier one got 47 of 80 datagrams in `claimant_takes_ip_of_ips`. Only an announcement now renews a reclaim, and it gets 0 in 5 of 5 runs.
+
 ## Limits
 
 - An owner that cannot be verified, as from a switch without a reflector, counts as silent. Refusing there would stop a failover from a dead rack.

@@ -17,8 +17,8 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Every node restarts with a wrong wall clock | `time-jumps-back-after-holdover` | |
 | Moves of an unmanaged VM are misordered | `known/reused_high_sequence_misorders_moves`, `operator/upgraded_high_sequence_misorders_moves` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | A restored VM becomes a duplicate | `known/restored_vm_overrides_move_before_collection` | |
-| A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | IP bindings: only read |
-| A silent IP move | `reports/silent_ip_move_gets_former_owner` | |
+| A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | |
+| A silent move of a declared IP | none | a [design limit](silent-ip-moves.md#the-first-answer) |
 | 1 in 1,400 dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
 
@@ -74,8 +74,7 @@ The README has each but the design limits of the last five rows.
 | [A switch keeps a deleted address after the loss of every disk](bugs/k12-deleted-address-stays-without-reflector.md) | `known/lost_disks_keep_deleted_address_on_switch` |
 | [A removed link stays a next hop](bugs/removed-link-stays-after-reflector-restart.md) | `durability/unconfigured_link_stays_next_hop` |
 | Collection waits an hour for a dead switch, [in a new fabric](bugs/late-reflector-leaves-fabric-unverified.md) or [after an outage](bugs/reflector-outage-suspends-aging.md) | `known/early_reflector_restart_stops_collection`, for the first |
-| A request gets the old MAC after [an overlap of over 5 s](bugs/overlapping-failover-restores-former-owner.md), or [past the rates](bugs/announced-ips-past-task-limit-stay-stale.md) | only read |
-| A silent guest stays in its old rack if it [ignores every probe](bugs/macvlan-with-rp-filter-stays-in-old-rack.md) | only read |
+| A silent further MAC stays in its old rack if it [ignores every probe](address-probe.md#what-remains) | a design limit |
 | [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | only read |
 | [A late echo makes a resumed switch apply a withdrawal](lease-interruptions.md) (K16) | no scenario was saved |
 | [Calls for a managed VM within the clocks' error are misordered](bugs/deletion-after-cancellation-withdraws-next-stay.md) | a design limit |

@@ -49,3 +49,24 @@ unmanaged VM, so they did not change.
 Any reflector withdraws them, because the last gateway may be gone too. The first version failed with one reflector: attachments are not
 stored, so after its restart nothing marked the rack as a third party's. Switches now upload those attachments. A tenant segment that leaves `gateway.segments` is not cleaned
 up: during a rolling restart that adds one, a gateway with the old list would withdraw what one with the new list imports.
+
+## The first answer
+
+In 0.3 the first request after a silent move got the former owner, and so did one after an overlap of over 5 s or a claim past the rate limits.
+All three are answers from a stale binding, so a learned binding now gives none: the ingress forwards the request to the owner as unicast (RFC 9161 section 3.4).
+
+| option for a silent owner | result |
+|---|---|
+| Wait for the requester's retry, which the tombstone floods | not built: resolution takes 1 s |
+| The ingress keeps the request, and answers it when the new binding arrives | not built: state for every request, since it never sees the owner's reply, and no answer for an owner that cannot be bound |
+| **The verification carries the request, and the owner's switch floods it with its search** | the new owner answers it. `silent_ip_move_gets_former_owner` passes, and `silent_move_fails_first_request` resolves 8 of 8 placements within 0.7 s with no stale frame |
+
+The copy follows the probe in the same frame, so a switch of 0.3 ignores it. `arp_burst_for_known_ips_is_dropped` still floods none of 1,800 requests.
+
+**Cost:** such a request takes a round trip to the owner, and gets no answer while the owner is paused.
+
+**Remains:** a declared IP is answered from the table, which H16 promises. At the ingress, an owner that has just removed it and one that has not give the same history.
+An address stores no rank, so its IP counts as declared until the first request has it verified. An undeclared one then gets a binding.
+Binding each at once would close that gap, and add a record for every DHCP guest that nobody contacts.
+
+A late restore adds no binding. That gives no wrong answer and loses nothing irreplaceable: an unbound IP is flooded, and the reply binds it.

@@ -81,7 +81,7 @@ func newIPv6Guest(t *testing.T, index int) *namespace {
 	return guest
 }
 
-func TestSwitchesAnswerForEveryIPOfHost(t *testing.T) {
+func TestSwitchesAnswerForEveryDeclaredIPOfHost(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "ping", "arping", "ndisc6", "tc")
 	for name, flags := range map[string]string{"unmanaged": "", "managed": "--managed"} {
@@ -94,7 +94,7 @@ func TestSwitchesAnswerForEveryIPOfHost(t *testing.T) {
 			nodes := newTestFabric(t)
 			nodes.startTwoRacks()
 			nodes.attachGuest(client, 1, "--vni 100 --ip 192.168.0.1")
-			nodes.attachGuest(server, 2, "--vni 100 --ip 192.168.0.2 "+flags)
+			nodes.attachGuest(server, 2, "--vni 100 --ip 192.168.0.2 --ips 192.168.0.2,192.168.0.20,fd00::2,fd00::20 "+flags)
 			nodes.waitForLocation(getGuestMAC(2), 2)
 			ips := []string{"192.168.0.20", "fd00::2", "fd00::20"}
 			for _, ip := range ips {

@@ -26,6 +26,12 @@ func newBindingUpdate(ip fabric.IP, mac fabric.MAC, rack fabric.RackID, sequence
 	return &wire.Bindings{Records: []fabric.Binding{{BindingKey: fabric.BindingKey{VNI: testVNI, IP: ip}, MAC: mac, Rack: rack, Sequence: sequence}}}
 }
 
+func newDeclaration(ip fabric.IP, mac fabric.MAC, rack fabric.RackID, sequence fabric.Sequence) *wire.Bindings {
+	update := newBindingUpdate(ip, mac, rack, sequence)
+	update.Records[0].Rank = fabric.RankDeclared
+	return update
+}
+
 func newAddressUpdate(mac fabric.MAC, ip fabric.IPv4, sequence fabric.Sequence) *wire.Addresses {
 	return &wire.Addresses{Records: []fabric.Address{{Key: fabric.Key{VNI: testVNI, MAC: mac}, Rack: remoteRack, Sequence: sequence, IP: ip}}}
 }
@@ -65,9 +71,9 @@ func newSolicitation(source fabric.IP, linkMAC fabric.MAC) []byte {
 func TestSolicitationIsAnsweredOnlyFromACurrentBinding(t *testing.T) {
 	f, request := newConvergedFixture(t), newSolicitation(guestIP, localMAC)
 	f.expectAnswer(t, "no binding", request, 0)
-	f.send(newBindingUpdate(serviceIPv6, otherMAC, remoteRack, 5))
+	f.send(newDeclaration(serviceIPv6, otherMAC, remoteRack, 5))
 	f.expectAnswer(t, "unknown owner", request, 0)
-	f.send(newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 6), newBindingUpdate(serviceIPv6, otherMAC, remoteRack, 5))
+	f.send(newDeclaration(serviceIPv6, remoteMAC, remoteRack, 6), newDeclaration(serviceIPv6, otherMAC, remoteRack, 5))
 	f.expectAnswer(t, "older binding after a newer one", request, remoteMAC)
 	f.expectAnswer(t, "duplicate address detection", newSolicitation(fabric.IP{}, 0), 0)
 
@@ -78,9 +84,9 @@ func TestSolicitationIsAnsweredOnlyFromACurrentBinding(t *testing.T) {
 	f.send(&status)
 	f.expectAnswer(t, "complete mesh", request, remoteMAC)
 
-	withdrawal := newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 6)
+	withdrawal := newDeclaration(serviceIPv6, remoteMAC, remoteRack, 6)
 	withdrawal.Records[0].WithdrawnAt = 1
-	f.send(withdrawal, newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 6))
+	f.send(withdrawal, newDeclaration(serviceIPv6, remoteMAC, remoteRack, 6))
 	f.expectAnswer(t, "withdrawn binding", request, 0)
 }
 
@@ -94,7 +100,7 @@ func TestIPv4WithTwoClaimantsGetsNoStaleAnswer(t *testing.T) {
 		t.Errorf("the rack got %x, expected one gratuitous ARP of the new owner", frames)
 	}
 	f.expectAnswer(t, "two claimants", request, 0)
-	f.send(newBindingUpdate(serviceIPv4.ToIP(), remoteMAC, remoteRack, 4))
+	f.send(newDeclaration(serviceIPv4.ToIP(), remoteMAC, remoteRack, 4))
 	f.expectAnswer(t, "binding of the first claimant", request, remoteMAC)
 	f.send(newAddressUpdate(otherMAC, serviceIPv4, 5))
 	f.expectAnswer(t, "address that is newer than the binding", request, 0)

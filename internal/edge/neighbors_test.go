@@ -58,7 +58,7 @@ func TestOwnerThatCannotBeVerifiedIsNotAnswered(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newConvergedFixture(t)
-			f.send(newAddressUpdate(remoteMAC, serviceIPv4, 2), newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 3))
+			f.send(newAddressUpdate(remoteMAC, serviceIPv4, 2), newDeclaration(serviceIPv6, remoteMAC, remoteRack, 3))
 			requests := [][]byte{packet.AppendARPRequest(nil, localMAC, localAddress.IP, serviceIPv4), newSolicitation(guestIP, localMAC)}
 			for _, request := range requests {
 				f.expectAnswer(t, "before the fault", request, remoteMAC)

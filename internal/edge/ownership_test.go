@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -106,5 +107,66 @@ func TestLearnedOwnerDoesNotReclaimFromDeclaration(t *testing.T) {
 	f.send(newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 1), newRemoteOwner(fabric.RankDeclared, 0))
 	if f.runServiceGuest(time.Second, false); len(f.reflector.Bindings) != 0 {
 		t.Errorf("advertised %+v, expected no reclaim", f.reflector.Bindings)
+	}
+}
+
+func TestRequestForLearnedIPGoesOnlyToItsOwner(t *testing.T) {
+	f, request := newConvergedFixture(t), packet.AppendARPRequest(nil, localMAC, localAddress.IP, serviceIPv4)
+	f.send(newRemoteOwner(fabric.RankUse, 0))
+	f.receiveFrame(request)
+	f.RunFor(time.Millisecond)
+	frames, directed := f.takeFrames(remoteSwitch.Address), slices.Concat(remoteMAC.AppendTo(nil), request[6:])
+	if len(frames) != 2 || !bytes.HasSuffix(frames[0], request) || !slices.Equal(frames[1], directed) || len(f.takeFrames(rackHost.Address)) != 0 {
+		t.Errorf("tunneled %x, expected a verification with the request, then %x, and no answer", frames, directed)
+	}
+	f.send(&wire.Reachability{Removed: []fabric.RouterID{remoteSwitch.RouterID}})
+	if f.receiveFrame(request); f.edge.device.Counters.RequestsDirected != 1 {
+		t.Errorf("directed %d requests, expected none to an owner that cannot be verified", f.edge.device.Counters.RequestsDirected)
+	}
+}
+
+func TestRequestIsFloodedOnceIfItsOwnerIsSilent(t *testing.T) {
+	for isSilent, expectedCount := range map[bool]int{false: 0, true: 1} {
+		f, request := newConvergedFixture(t), packet.AppendARPRequest(nil, otherMAC, serviceIPv4+1, serviceIPv4)
+		f.send(newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 1))
+		f.edge.HandleDatagram(f.Now, node.DataChannel, remoteSwitch.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindUnicast, VNI: testVNI, Sender: remoteSwitch.RouterID, Ingress: remoteSwitch.RouterID, SourceRack: remoteRack, Rack: localRack,
+			Frame: append(packet.AppendIPProbe(nil, packet.GetSearchProbe(), localMAC, serviceIPv4.ToIP()), request...),
+		}))
+		if !isSilent {
+			f.runServiceGuest(settleTime, false)
+		}
+		f.RunFor(time.Second)
+		frames := slices.Concat(f.takeFrames(rackHost.Address), f.takeFrames(remoteSwitch.Address))
+		if count := len(slices.DeleteFunc(frames, func(frame []byte) bool { return !slices.Equal(frame, request) })); count != expectedCount {
+			t.Errorf("isSilent=%t: sent %d copies of the request, expected %d, none to its own rack", isSilent, count, expectedCount)
+		}
+	}
+}
+
+func TestRepliesOfDuplicateDoNotRenewItsReclaim(t *testing.T) {
+	f, reply := newConvergedFixture(t), packet.AppendARPReply(nil, &packet.ARP{SenderMAC: remoteMAC, TargetIP: serviceIPv4}, localMAC)
+	f.send(newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 1))
+	f.echoBindings()
+	for range 4 {
+		f.send(newBindingUpdate(serviceIPv4.ToIP(), remoteMAC, remoteRack, f.getServiceBinding().Sequence+1))
+		f.receiveGuestFrame(packet.Packet{Frame: reply})
+		f.runServiceGuest(settleTime, false)
+	}
+	if len(f.reflector.Bindings) != 1 {
+		t.Errorf("advertised %+v, expected one reclaim", f.reflector.Bindings)
+	}
+}
+
+func TestRequestedRouteIPGetsBindingUnlessItIsDeclared(t *testing.T) {
+	for _, isDeclared := range []bool{false, true} {
+		f, owner := newConvergedFixture(t), newAddressUpdate(localMAC, serviceIPv4, 5)
+		owner.Records[0].Rack = localRack
+		f.send(owner)
+		f.echoBindings()
+		f.receiveFrame(packet.AppendARPRequest(nil, otherMAC, serviceIPv4+1, serviceIPv4))
+		if f.runServiceGuest(time.Second, isDeclared); (f.getServiceBinding().MAC == localMAC) == isDeclared {
+			t.Errorf("isDeclared=%t: the binding is %+v", isDeclared, f.getServiceBinding())
+		}
 	}
 }

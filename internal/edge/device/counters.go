@@ -21,6 +21,7 @@ type Counters struct {
 	VXLANReceived     uint64 `json:"vxlan_received"`
 	ARPAnswered       uint64 `json:"arp_answered"`
 	NDAnswered        uint64 `json:"nd_answered"`
+	RequestsDirected  uint64 `json:"requests_directed"`
 	ClaimsWithheld    uint64 `json:"claims_withheld"`
 	Probes            uint64 `json:"probes"`
 	Advertised        uint64 `json:"advertised"`

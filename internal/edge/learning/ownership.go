@@ -1,8 +1,6 @@
 package learning
 
 import (
-	"slices"
-
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
@@ -14,9 +12,6 @@ import (
 // and waits until that withdraws the IP. An owner that cannot be verified counts as silent.
 //
 // An address does not store the rank of its IP. The verification of such an owner therefore also makes its switch advertise a binding.
-
-// maxWithheldSize bounds the bytes of the frames that wait for one claim.
-const maxWithheldSize = 512
 
 // claimBasis is the event behind a claim. Its values are in ascending order of what they take at an equal rank.
 type claimBasis uint8
@@ -138,23 +133,13 @@ func (prober *Prober) withholdFrame(now fabric.Instant, t *bindingTask, owner *f
 	if owner.Rank == fabric.RankDeclared && claim.rank == fabric.RankUse {
 		prober.logDuplicate(now, t)
 	}
-	size := len(p.Frame)
-	for index := range t.withheld {
-		size += len(t.withheld[index].Frame)
-	}
-	if size <= maxWithheldSize {
-		t.withheld = append(t.withheld, packet.Packet{
-			Kind: p.Kind, VNI: p.VNI, Rack: p.Rack, Ingress: p.Ingress, SourceRack: p.SourceRack, AwaitsReturn: p.AwaitsReturn, Frame: slices.Clone(p.Frame),
-		})
-	}
+	t.waiting.push(p)
 	return true
 }
 
 func (prober *Prober) releaseFrames(now fabric.Instant, t *bindingTask) {
-	frames := t.withheld
-	t.withheld = nil
-	for index := range frames {
-		prober.ForwardFrame(now, t.link, t.segment, &frames[index])
+	for _, p := range t.waiting.takeAll() {
+		prober.ForwardFrame(now, t.link, t.segment, &p)
 	}
 }
 

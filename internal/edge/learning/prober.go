@@ -74,8 +74,8 @@ type bindingTask struct {
 	rank       fabric.BindingRank
 	basis      claimBasis
 	prevailing fabric.Binding
-	// withheld holds the frames of the claim that would redirect the traffic of prevailing.
-	withheld []packet.Packet
+	// waiting holds the frames of a claim that would redirect the traffic of prevailing, or the requests behind a check.
+	waiting frameQueue
 }
 
 func (t *bindingTask) getClaim() ipClaim { return ipClaim{t.MAC, t.ip, t.rank, t.basis} }
@@ -156,10 +156,20 @@ func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant
 	return t
 }
 
-// confirmBinding starts or renews the task of claim, and returns it. That is nil past a limit.
+// confirmBinding starts or renews the task of claim, and returns it. That is nil past a limit, and beside a reclaim.
 func (prober *Prober) confirmBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, claim ipClaim) *bindingTask {
 	t, _ := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: claim.mac}, l.Rack}, claim.ip)
 	isRunning := t != nil && !t.isFinished
+	if t != nil && t.purpose == bindingReclaim && claim.basis == basisOrdinary {
+		// Only an announcement renews the one reclaim of a rack.
+		if isRunning {
+			return nil
+		}
+		if owner := prober.findPrevailingOwner(l, tenant, claim); owner.MAC != 0 {
+			prober.challengeOwner(now, l, tenant, &owner, claim)
+			return nil
+		}
+	}
 	if isRunning {
 		claim = claim.join(t.getClaim())
 	}
@@ -189,8 +199,7 @@ func (prober *Prober) confirmBinding(now fabric.Instant, l *links.Link, tenant *
 func (prober *Prober) reclaimBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, rank fabric.BindingRank, record *fabric.Binding) {
 	current, _ := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, record.IP)
 	switch {
-	case current != nil && current.purpose == bindingConfirm && current.advertised == 0 && !current.isFinished:
-		current.basis = max(current.basis, basisAnnouncement)
+	case current != nil && current.purpose == bindingConfirm && current.basis != basisOrdinary && current.advertised == 0 && !current.isFinished:
 	case current == nil || current.purpose != bindingReclaim || current.advertised == 0 || rank > record.Rank:
 		if t := prober.startBindingTask(now, l, tenant, mac, record.IP, bindingReclaim); t != nil {
 			// Only the answer shows whether a declaration still holds.
@@ -340,7 +349,9 @@ func (prober *Prober) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 		}
 	case t.purpose == bindingVerify:
 		isRebound := binding.MAC != 0 && binding.MAC != t.MAC
-		t.isFinished = !isHere || isRebound || !prober.IsOnline || !t.link.IsWorking()
+		if t.isFinished = !isHere || isRebound || !prober.IsOnline || !t.link.IsWorking(); isRebound {
+			prober.floodRequests(now, t)
+		}
 		if t.round == verificationRounds {
 			t.purpose, t.expiresAt = bindingRefresh, now.Add(prober.Config.AddressTimeout)
 		}
@@ -429,7 +440,9 @@ func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *
 	isUnchanged := isExclusive && current.IsRouter == claim.IsRouter && current.Rank == claim.Rank && (current.Rack == claim.Rack || t.purpose == bindingVerify)
 	switch {
 	case t.purpose >= bindingRefresh && (!isBound || isUnchanged):
-		if t.isFinished = true; !isBound && (t.hasRival || isKnown && p.IsDeclared) {
+		// Without a binding, the other switches take the IP of a route for declared, and answer requests from it.
+		isRankNeeded := t.hasRival || isKnown && p.IsDeclared || !isKnown && !p.IsDeclared && t.purpose == bindingVerify
+		if t.isFinished = true; !isBound && isRankNeeded {
 			prober.confirmBinding(now, l, t.segment, t.getClaim())
 		}
 		return

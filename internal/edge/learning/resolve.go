@@ -25,12 +25,13 @@ func (prober *Prober) announceOwner(tenant *tenants.Segment, binding *fabric.Bin
 	}
 }
 
-// AnswerRequest answers a multicast ARP request or neighbor solicitation from the table, and reports
+// AnswerRequest answers a multicast ARP request or neighbor solicitation from the table, or passes it to the owner, and reports
 // whether it needs no flooding. Duplicate address detection is always flooded: an answer for a former
 // owner would make the new one give up the address.
-func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *tenants.Segment, frame []byte, arp *packet.ARP) bool {
+func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) bool {
+	arp, _ := packet.DecodeARP(p.Frame)
 	target, requester := arp.TargetIP.ToIP(), arp.SenderMAC
-	nd, isND := packet.DecodeND(frame)
+	nd, isND := packet.DecodeND(p.Frame)
 	switch {
 	case isND && !nd.IsAdvertisement && !nd.HasUnknownOption && nd.LinkMAC != 0:
 		target, requester = nd.TargetIP, nd.LinkMAC
@@ -38,8 +39,14 @@ func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *t
 		return false
 	}
 	binding, location := tenant.ResolveIP(target)
+	request := verification{owner: binding.MAC, ip: target}
+	if !mayBeDeclared(&binding) || location == l.Rack {
+		request.unanswered = p
+	}
 	switch {
 	case location == fabric.NoRack || binding.MAC == requester || prober.paths.GetExpiredRacks().Contains(location):
+		return false
+	case request.unanswered != nil && len(p.Frame) > maxWaitingSize:
 		return false
 	case binding.Sequence != 0 && !prober.IsMeshComplete():
 		// The IP may have failed over to a MAC whose switches this one does not hear.
@@ -47,19 +54,22 @@ func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *t
 	case binding.Sequence != 0 && prober.paths.GetOrCreateRack(location).IsThirdParty():
 		// No switch confirms a binding there, so the IP may have another owner by now.
 		return false
-	case !prober.requestVerification(now, l, tenant, location, verification{owner: binding.MAC, ip: target}):
+	case !prober.requestVerification(now, l, tenant, location, request):
 		return false
 	}
 	prober.askRouteHolder(now, l, tenant, &binding)
 	switch {
 	case location == l.Rack:
 		return true
+	case request.unanswered != nil:
+		prober.directRequest(now, tenant, p, binding.MAC)
+		return true
 	case isND:
 		prober.Counters.NDAnswered++
 		prober.frame = packet.AppendNDReply(prober.frame[:0], &nd, &binding)
 	default:
 		prober.Counters.ARPAnswered++
-		prober.frame = packet.AppendARPReply(prober.frame[:0], arp, binding.MAC)
+		prober.frame = packet.AppendARPReply(prober.frame[:0], &arp, binding.MAC)
 	}
 	prober.links.Deliver(l, tenant.VNI(), prober.frame)
 	return true
@@ -71,7 +81,7 @@ func (prober *Prober) ForwardFrame(now fabric.Instant, l *links.Link, tenant *te
 		prober.links.SendFrame(l, &packet.Packet{VNI: p.VNI, IsFromPort: true, Frame: p.Frame})
 	}
 	if packet.GetDestination(p.Frame).IsMulticast() {
-		if arp, _ := packet.DecodeARP(p.Frame); !prober.AnswerRequest(now, l, tenant, p.Frame, &arp) && prober.tenants.AdmitBroadcast(now, l, tenant) {
+		if !prober.AnswerRequest(now, l, tenant, p) && prober.tenants.AdmitBroadcast(now, l, tenant) {
 			prober.forwarder.FloodFrame(now, tenant, p)
 		}
 	} else if !p.AwaitsReturn {

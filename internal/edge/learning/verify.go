@@ -25,6 +25,8 @@ type verification struct {
 	ip    fabric.IP
 	// rival is another MAC that claims ip, or zero. An owner that answers then claims ip too, unless it has the binding.
 	rival fabric.MAC
+	// unanswered is a request for ip that no switch has answered or flooded, or nil.
+	unanswered *packet.Packet
 }
 
 // IsSearchMAC reports whether mac is the source of a request for verification, and of a broadcast probe.
@@ -79,12 +81,15 @@ func (prober *Prober) withdrawRival(now fabric.Instant, l *links.Link, tenant *t
 	}
 }
 
-// newSearchPacket returns request as a probe. In ARP, its target MAC is the rival if there is one.
+// newSearchPacket returns request as a probe. In ARP, its target MAC is the rival if there is one. An unanswered request follows it.
 func (prober *Prober) newSearchPacket(l *links.Link, tenant *tenants.Segment, request verification) *packet.Packet {
 	frame := packet.AppendIPProbe(nil, packet.GetSearchProbe(), request.owner, request.ip)
 	if arp, isARP := packet.DecodeARP(frame); isARP && request.rival != 0 {
 		arp.TargetMAC = request.rival
 		frame = packet.AppendUnicastARP(frame[:0], &arp, request.owner)
+	}
+	if request.unanswered != nil {
+		frame = append(frame, request.unanswered.Frame...)
 	}
 	return &packet.Packet{VNI: tenant.VNI(), Ingress: prober.Config.RouterID, SourceRack: l.Rack, Frame: frame}
 }
@@ -105,6 +110,10 @@ func (prober *Prober) ReceiveVerificationRequest(now fabric.Instant, p *packet.P
 	} else if arp.TargetMAC != request.owner {
 		request.rival = arp.TargetMAC
 	}
+	prober.frame = packet.AppendIPProbe(prober.frame[:0], packet.GetSearchProbe(), request.owner, request.ip)
+	if size := len(prober.frame); len(p.Frame) >= size+packet.EthernetHeaderSize {
+		request.unanswered = &packet.Packet{VNI: p.VNI, Ingress: prober.Config.RouterID, SourceRack: p.SourceRack, Frame: p.Frame[size:]}
+	}
 	prober.startVerification(now, l, tenant, request)
 	return true
 }
@@ -123,17 +132,23 @@ func (prober *Prober) startVerification(now fabric.Instant, l *links.Link, tenan
 		current.nextSearchAt = now.Add(getProbeTimeout(0))
 		prober.searchOwner(now, current)
 	}
-	if current != nil && request.rival != 0 {
-		current.hasRival = true
+	if current == nil {
+		return
+	}
+	if current.hasRival = current.hasRival || request.rival != 0; request.unanswered != nil {
+		if current.waiting.push(request.unanswered); current.round > unicastVerificationRounds || current.purpose == bindingRefresh {
+			prober.floodRequests(now, current)
+		}
 	}
 }
 
-// searchOwner broadcasts a probe for the IP of t. It also ends the answers for that IP, unless a paused VM
+// searchOwner broadcasts a probe for the IP of t, and the requests for it. It also ends the answers for that IP, unless a paused VM
 // could then not be probed any more.
 func (prober *Prober) searchOwner(now fabric.Instant, t *bindingTask) {
 	if t.keepsProbeTarget() {
 		prober.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
 	}
+	prober.floodRequests(now, t)
 	if prober.tenants.AdmitBroadcast(now, t.link, t.segment) {
 		p := prober.newSearchPacket(t.link, t.segment, verification{owner: fabric.BroadcastMAC, ip: t.ip})
 		prober.links.Deliver(t.link, t.VNI, p.Frame)

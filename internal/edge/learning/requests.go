@@ -1,0 +1,57 @@
+package learning
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A learned binding can move to a MAC that sends nothing, so an answer from it may be wrong. Its owner gets the request as
+// unicast instead. The verification carries a copy, which the owner's switch floods if the owner is silent (journal/silent-ip-moves.md).
+
+// directRequest sends the multicast request p to owner alone.
+func (prober *Prober) directRequest(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, owner fabric.MAC) {
+	prober.Counters.RequestsDirected++
+	directed := copyFrame(p)
+	owner.AppendTo(directed.Frame[:0])
+	prober.forwarder.RouteUnicast(now, tenant, &directed, now)
+}
+
+// floodRequests floods the requests that wait for the check t.
+func (prober *Prober) floodRequests(now fabric.Instant, t *bindingTask) {
+	for _, p := range t.waiting.takeAll() {
+		if prober.tenants.AdmitBroadcast(now, t.link, t.segment) {
+			prober.forwarder.FloodFrame(now, t.segment, &p)
+		}
+	}
+}
+
+// maxWaitingSize bounds the bytes of a frameQueue.
+const maxWaitingSize = 512
+
+// frameQueue holds the frames that wait for one bindingTask.
+type frameQueue []packet.Packet
+
+// push adds a copy of p, unless the queue is full.
+func (queue *frameQueue) push(p *packet.Packet) {
+	size := len(p.Frame)
+	for index := range *queue {
+		size += len((*queue)[index].Frame)
+	}
+	if size <= maxWaitingSize {
+		*queue = append(*queue, copyFrame(p))
+	}
+}
+
+func (queue *frameQueue) takeAll() []packet.Packet {
+	frames := *queue
+	*queue = nil
+	return frames
+}
+
+// copyFrame returns the frame of p, which is from a rack, with the fields that its forwarding needs.
+func copyFrame(p *packet.Packet) packet.Packet {
+	return packet.Packet{Kind: p.Kind, VNI: p.VNI, Rack: p.Rack, Ingress: p.Ingress, SourceRack: p.SourceRack, AwaitsReturn: p.AwaitsReturn, Frame: slices.Clone(p.Frame)}
+}
