@@ -56,7 +56,9 @@ func isGuestARP(p *packet.Packet, arp *packet.ARP) bool {
 // forwardWithoutLearning handles a frame of a rack that cannot wait for the whole table. Each of its VMs would look new.
 func (s *Switch) forwardWithoutLearning(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	tenant, destination := s.tenants.Join(now, p.VNI), packet.GetDestination(p.Frame)
-	s.tenants.PrioritizeJoin(tenant)
+	if s.tenants.PrioritizeJoin(tenant); s.prober.ReturnFrame(l, p) {
+		return
+	}
 	arp, isARP := packet.DecodeARP(p.Frame)
 	if packet.IsProbeReply(p.Frame) || isARP && arp.IsGratuitous() && !isGuestARP(p, &arp) {
 		s.device.Drops[node.DropNoTable]++

@@ -435,7 +435,7 @@ func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *
 	claim := fabric.Binding{BindingKey: fabric.BindingKey{VNI: p.VNI, IP: ip}, MAC: t.MAC, Sequence: t.sequence, Rack: l.Rack, IsRouter: nd.IsRouter, Rank: t.rank}
 	current, isKnown := t.segment.Bindings.Get(ip)
 	isBound := current.MAC == t.MAC && !current.IsWithdrawn()
-	isFull := !isBound && len(t.segment.Bindings.ListByMAC(t.MAC))+prober.countUnmerged(t) >= fabric.MaxBindingsPerMAC
+	isFull := !isBound && prober.isAtBindingLimit(t)
 	isExclusive := !isND || nd.IsOverride && cmp.Or(nd.LinkMAC, t.MAC) == t.MAC
 	isUnchanged := isExclusive && current.IsRouter == claim.IsRouter && current.Rank == claim.Rank && (current.Rack == claim.Rack || t.purpose == bindingVerify)
 	switch {
@@ -485,6 +485,13 @@ func (t *bindingTask) getAnswerRank(isDeclared bool) fabric.BindingRank {
 		return max(rank, fabric.RankUse)
 	}
 	return rank
+}
+
+// isAtBindingLimit reports whether the MAC of t may not bind t.ip. The IP of its address does not count.
+func (prober *Prober) isAtBindingLimit(t *bindingTask) bool {
+	owner, _ := t.segment.Get(t.MAC)
+	furtherIPs := slices.DeleteFunc(t.segment.Bindings.ListByMAC(t.MAC), func(ip fabric.IP) bool { return ip == owner.IP.ToIP() })
+	return t.ip != owner.IP.ToIP() && len(furtherIPs)+prober.countUnmerged(t) >= fabric.MaxBindingsPerMAC
 }
 
 // countUnmerged returns the number of other bindings of the MAC of t that are on their way to the table.

@@ -77,14 +77,19 @@ func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *t
 
 // ForwardFrame answers or forwards p, a frame from the rack of l, and returns it to that rack if p.AwaitsReturn.
 func (prober *Prober) ForwardFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) {
+	switch {
+	case prober.ReturnFrame(l, p):
+	case !packet.GetDestination(p.Frame).IsMulticast():
+		prober.forwarder.ForwardAndCache(now, tenant, p)
+	case !prober.AnswerRequest(now, l, tenant, p) && prober.tenants.AdmitBroadcast(now, l, tenant):
+		prober.forwarder.FloodFrame(now, tenant, p)
+	}
+}
+
+// ReturnFrame sends p back on l if p.AwaitsReturn, and reports whether that rack was its only destination.
+func (prober *Prober) ReturnFrame(l *links.Link, p *packet.Packet) bool {
 	if p.AwaitsReturn {
 		prober.links.SendFrame(l, &packet.Packet{VNI: p.VNI, IsFromPort: true, Frame: p.Frame})
 	}
-	if packet.GetDestination(p.Frame).IsMulticast() {
-		if !prober.AnswerRequest(now, l, tenant, p) && prober.tenants.AdmitBroadcast(now, l, tenant) {
-			prober.forwarder.FloodFrame(now, tenant, p)
-		}
-	} else if !p.AwaitsReturn {
-		prober.forwarder.ForwardAndCache(now, tenant, p)
-	}
+	return p.AwaitsReturn && !packet.GetDestination(p.Frame).IsMulticast()
 }
