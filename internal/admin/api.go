@@ -35,11 +35,12 @@ type Status struct {
 	RouterID fabric.RouterID `json:"router_id,omitzero"`
 	Site     fabric.SiteID   `json:"site"`
 	Version  string          `json:"version"`
-	// FeatureLevel is that of the node's build.
-	FeatureLevel   int     `json:"feature_level"`
-	PID            int     `json:"pid"`
-	UptimeSeconds  float64 `json:"uptime_s"`
-	GoroutineCount int     `json:"goroutines"`
+	// SessionVersion and FeatureLevel are those of the node's build.
+	SessionVersion SessionVersion `json:"session_version,omitzero"`
+	FeatureLevel   int            `json:"feature_level"`
+	PID            int            `json:"pid"`
+	UptimeSeconds  float64        `json:"uptime_s"`
+	GoroutineCount int            `json:"goroutines"`
 	// IsServing is true for a reflector that has caught up, a switch with a synchronized reflector,
 	// and a rack process whose racks each have a link that is up.
 	IsServing bool `json:"serving"`

@@ -27,6 +27,9 @@ func (process *process) handleRestart(stop context.CancelCauseFunc) {
 		if output, err := check.CombinedOutput(); err != nil {
 			return admin.Empty{}, fmt.Errorf("not restarting, because %q failed: %w: %s", check, err, bytes.TrimSpace(output))
 		}
+		if err := process.checkNextSessionVersion(ctx); err != nil {
+			return admin.Empty{}, fmt.Errorf("not restarting with %s: %w", os.Args[0], err)
+		}
 		if process.checkNextStart != nil {
 			if err := process.checkNextStart(); err != nil {
 				return admin.Empty{}, fmt.Errorf("not restarting with %s: %w", process.settings.Path, err)

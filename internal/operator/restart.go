@@ -45,8 +45,9 @@ type RollingRestart struct {
 // PlanRestart orders those of targets that answer.
 func (f *Fabric) PlanRestart(ctx context.Context, targets []*Node, restart Restart) (*RollingRestart, error) {
 	plan := &RollingRestart{Restart: restart, nodes: f, survey: f.SurveyNodes(ctx)}
-	if plan.survey.err != nil {
-		return nil, plan.survey.err
+	// A rack process too must wait for the upgrade of every switch.
+	if err := errors.Join(plan.survey.err, plan.survey.versionErr); err != nil {
+		return nil, err
 	}
 	targets, plan.Skipped = plan.survey.splitNodes(targets)
 	switches := slices.DeleteFunc(slices.Clone(targets), func(target *Node) bool { return target.Role != admin.RoleSwitch })

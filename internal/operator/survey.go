@@ -30,6 +30,8 @@ type Survey struct {
 	temporaryDrains map[*Node][]fabric.RackID
 	// hasInvalidCertificate has the switches and reflectors that can keep their sessions, but not open one.
 	hasInvalidCertificate map[fabric.RouterID]bool
+	// versionErr is set if a switch or reflector has another session version than this build.
+	versionErr error
 	// err is set if no node answered.
 	err error
 }
@@ -50,6 +52,9 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 	for index, answer := range answers {
 		if answer.Result.Role == admin.RoleSwitch && answer.Result.UptimeSeconds > longestUptime {
 			survey.oldestSwitch, longestUptime = f.Nodes[index], answer.Result.UptimeSeconds
+		}
+		if role := answer.Result.Role; survey.versionErr == nil && (role == admin.RoleSwitch || role == admin.RoleReflector) {
+			survey.versionErr = answer.Result.SessionVersion.CheckRestart(f.Nodes[index].Name, admin.CurrentSessionVersion)
 		}
 		if hasDrain(answer.Result.Reasons) {
 			survey.drained = append(survey.drained, f.Nodes[index])

@@ -76,7 +76,7 @@ func newConfigValidateCommand() *cobra.Command {
 				return fmt.Errorf("unknown role %q: expected switch, reflector or rack", arguments[0])
 			}
 			if err == nil {
-				err = daemon.CheckFiles(settings)
+				err = errors.Join(daemon.CheckFiles(settings), daemon.CheckParent(command.Context(), settings))
 			}
 			if err == nil {
 				return result.Write(command, map[string]any{"valid": true}, result.FormatLine("%s is valid.", arguments[1]))

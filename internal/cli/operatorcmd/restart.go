@@ -1,7 +1,6 @@
 package operatorcmd
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/daemon"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/operator"
 )
@@ -38,6 +38,7 @@ rack processes. Each batch must be as healthy as before when the next starts. A 
 answer, or cannot be drained safely, is skipped. The first failure stops the command.
 
 A node executes the binary that is now at its path, so an upgrade only has to install it first.
+An upgrade to another session version is refused, also with --force: docs/operations.md has its steps.
 --exec restarts a node in another way. It runs in sh with the variables EVPN_NODE (its name),
 EVPN_ROLE, EVPN_ROUTER_ID and, with --inventory, EVPN_HOST.
 
@@ -150,11 +151,11 @@ func resolveBinary(ctx context.Context, path *string) (err error) {
 	if *path, err = filepath.Abs(*path); err != nil {
 		return err
 	}
-	output, err := exec.CommandContext(ctx, *path, "version").Output()
-	if err == nil && !bytes.HasPrefix(output, []byte("evpn ")) {
-		err = fmt.Errorf("%s is not an evpn binary", *path)
+	next, err := daemon.ReadSessionVersion(ctx, *path)
+	if err != nil {
+		return err
 	}
-	return err
+	return admin.CurrentSessionVersion.CheckRestart("the lab", next)
 }
 
 func runRestartCommand(ctx context.Context, shellCommand string, target *operator.Node) error {

@@ -1,0 +1,64 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+)
+
+// parentStatusTimeout bounds the query of CheckParent, whose node may be paused.
+const parentStatusTimeout = time.Second
+
+// ReadSessionVersion runs the evpn binary at path. The result is zero for a release that reports none.
+func ReadSessionVersion(ctx context.Context, path string) (admin.SessionVersion, error) {
+	var reported struct {
+		SessionVersion admin.SessionVersion `json:"session_version,string"`
+	}
+	output, err := exec.CommandContext(ctx, path, "version", "--json").Output()
+	if err != nil {
+		return 0, err
+	}
+	if err := json.Unmarshal(output, &reported); err != nil {
+		return 0, fmt.Errorf("%s is not an evpn binary: %w", path, err)
+	}
+	return reported.SessionVersion, nil
+}
+
+// checkNextSessionVersion refuses a return to a release without CheckParent.
+func (process *process) checkNextSessionVersion(ctx context.Context) error {
+	if process.role == admin.RoleRack {
+		return nil
+	}
+	next, err := ReadSessionVersion(ctx, os.Args[0])
+	if err != nil {
+		return err
+	}
+	return admin.CurrentSessionVersion.CheckRestart("the running "+string(process.role), next)
+}
+
+// CheckParent returns an error if the parent process is the switch or reflector of settings, and has another session version.
+// A node of every release has the installed binary validate its file before it executes that, so this stops its restart.
+func CheckParent(ctx context.Context, settings any) error {
+	var socketPath string
+	switch settings := settings.(type) {
+	case config.Reflector:
+		socketPath = settings.Admin
+	case config.Switch:
+		socketPath = settings.Admin
+	}
+	if socketPath == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, parentStatusTimeout)
+	defer cancel()
+	if status, err := admin.NewClient(socketPath).GetStatus(ctx); err == nil && status.PID == os.Getppid() {
+		return status.SessionVersion.CheckRestart("the running "+string(status.Role), admin.CurrentSessionVersion)
+	}
+	return nil
+}
