@@ -62,7 +62,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | [A mutant survives](explorer.md) | | `go run ./cmd/mutants answer-outlives-its-readiness` shows it; CI runs no mutant |
 | A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `guests/migration_without_pause_loses_frames` | a design limit |
-| The own MAC of another port | `guests/inactive_port_blocks_shared_mac` | |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 
 ## Remainders of fixes

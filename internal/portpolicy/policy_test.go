@@ -270,15 +270,22 @@ func findViolation(frame []byte) string {
 			isViolation = ipVersion == 6
 		case *layers.ICMPv6NeighborAdvertisement:
 			isViolation = ipVersion == 6 && header.TargetAddress != nil && isForeign(header.TargetAddress)
-		case *layers.Dot1Q, *layers.ICMPv6:
+		case *layers.Ethernet:
+			// Only gopacket takes EthernetTypeRaw for IP.
+			if index > 0 || header.EthernetType == layers.EthernetTypeRaw {
+				return ""
+			}
+		case *layers.Dot1Q:
+			if header.Type == layers.EthernetTypeRaw {
+				return ""
+			}
+		case *layers.ICMPv6:
 		case *layers.IPv6HopByHop, *layers.IPv6Destination, *layers.IPv6Routing:
 			if ipVersion != 6 {
 				return ""
 			}
 		default:
-			if index > 0 {
-				return ""
-			}
+			return ""
 		}
 		if isViolation {
 			return gopacket.LayerString(layer)

@@ -84,6 +84,7 @@ func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 		for len(port.floatingMACs) > 0 {
 			rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: port.floatingMACs[0]})
 		}
+		rack.endBackups(port, port.getMACs().Contains)
 		port.device = nil
 	}
 	// The device of a VM that has migrated away goes with its hypervisor process.

@@ -14,7 +14,7 @@ type admission map[fabric.RouterID]packet.Refusal
 // QueryAdmission asks the switches that have not answered yet whether rack id may host its VM with key.
 // VMStatus has the result.
 func (host *Host) QueryAdmission(now fabric.Instant, id fabric.RackID, key fabric.Key) {
-	rack, index, err := host.findVM(id, key)
+	rack, index, err := host.lookUpVM(id, key)
 	if err != nil {
 		return
 	}

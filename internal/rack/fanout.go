@@ -80,7 +80,7 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 		owner := rack.vms.findActive(port.key)
 		// A guest that has migrated here since sentAt may have had the frame in its previous rack.
 		isForOwner := owner != nil && port.key.MAC != source && port.migratedAt <= current.sentAt
-		if port != current.ingress && (isForOwner || owner == nil && rack.hasLiveFloatingMAC(port)) {
+		if port != current.ingress && port.lentVM == nil && (isForOwner || owner == nil && rack.hasLiveFloatingMAC(port)) {
 			if host.writeToPort(port, current.frame); isForOwner && claim.Kind == packet.ClaimByAnnouncement {
 				host.defendDeclaration(now, rack, port, owner, claim.IP)
 			}

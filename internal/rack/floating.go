@@ -25,7 +25,7 @@ func (rack *rack) listCandidatePorts(holder *attachedPort, key fabric.Key) (cand
 		return nil
 	}
 	for _, port := range rack.ports.byVNI[key.VNI] {
-		if port != holder && slices.Contains(port.allowedMACs, key.MAC) && rack.vms.findActive(port.key) != nil && rack.mayUseMAC(port, key.MAC) {
+		if port != holder && slices.Contains(port.allowedMACs, key.MAC) && rack.isPortActive(port) && rack.mayUseMAC(port, key.MAC) {
 			candidates = append(candidates, port)
 		}
 	}
@@ -33,27 +33,26 @@ func (rack *rack) listCandidatePorts(holder *attachedPort, key fabric.Key) (cand
 }
 
 // claimPortMAC follows a frame of sender from mac, and returns the port for which it counts. That is sender, unless sender
-// lists mac and it is the own address of another active or superseded port, as in an active-backup bond. Unicast to mac then goes to sender.
-func (rack *rack) claimPortMAC(sender *attachedPort, mac fabric.MAC) *attachedPort {
+// lists mac and it is the own address of another port, as in an active-backup bond. Unicast to mac then goes to sender.
+func (rack *rack) claimPortMAC(now fabric.Instant, sender *attachedPort, mac fabric.MAC) *attachedPort {
 	if mac == sender.key.MAC {
 		sender.backup = nil
 		return sender
 	}
 	key := fabric.Key{VNI: sender.key.VNI, MAC: mac}
 	owner := rack.ports.byKey[key]
-	if owner == nil || owner.key != key || !slices.Contains(sender.listedMACs, mac) || rack.vms.findActive(sender.key) == nil {
+	if owner == nil || owner.key != key || !slices.Contains(sender.listedMACs, mac) || !rack.isPortActive(sender) {
 		return sender
 	}
-	if _, entry := rack.vms.findHosted(key); entry.activity != activityActive && entry.activity != activitySuperseded {
-		return sender
-	}
+	_, entry := rack.vms.findHosted(key)
+	owner.lendEntry(now, entry)
 	owner.backup = sender
 	return owner
 }
 
 // findBackupPort returns the active port that uses the own address of the port with key, or nil.
 func (rack *rack) findBackupPort(key fabric.Key) *attachedPort {
-	if owner := rack.ports.byKey[key]; owner != nil && owner.backup != nil && rack.vms.findActive(owner.backup.key) != nil {
+	if owner := rack.ports.byKey[key]; owner != nil && owner.backup != nil && rack.isPortActive(owner.backup) {
 		return owner.backup
 	}
 	return nil
@@ -141,6 +140,9 @@ func (rack *rack) hasLiveFloatingMAC(port *attachedPort) bool {
 
 // announceFloatingMACs suggests each MAC that may have arrived with the guest of port.
 func (host *Host) announceFloatingMACs(now fabric.Instant, rack *rack, port *attachedPort) {
+	if port.lentVM != nil {
+		return
+	}
 	host.releaseForbiddenMACs(rack, port)
 	for _, mac := range port.allowedMACs {
 		key := fabric.Key{VNI: port.key.VNI, MAC: mac}

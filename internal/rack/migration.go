@@ -165,7 +165,7 @@ func (host *Host) advanceMigrations(now fabric.Instant, rack *rack) {
 }
 
 func (rack *rack) isPrepared(key fabric.Key) bool {
-	_, entry := rack.vms.findHosted(key)
+	entry := rack.findOwnVM(key)
 	return entry != nil && entry.activity == activityPrepared
 }
 

@@ -84,7 +84,7 @@ func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arr
 			rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: mac})
 		}
 	}
-	rack.ports.endBackups(port, isRemoved)
+	rack.endBackups(port, isRemoved)
 	maps.DeleteFunc(port.furtherIPs, func(mac fabric.MAC, _ fabric.IPv4) bool { return isRemoved(mac) })
 	port.probeTargets = slices.DeleteFunc(port.probeTargets, func(target packet.ProbeTarget) bool { return isRemoved(target.MAC) })
 	previous := port.listedMACs

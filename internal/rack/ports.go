@@ -26,6 +26,8 @@ type attachedPort struct {
 	drops                                 portpolicy.Drops
 	// backup is another port that lists key.MAC and has sent from it last, or nil.
 	backup *attachedPort
+	// lentVM is the inactive or failed VM of the port while backup uses its entry, or nil.
+	lentVM *vm
 	// lastIP is the IP that key has used last in ARP or neighbor discovery.
 	lastIP fabric.IP
 	// guestIPs and furtherIPs are those of VMStatus. One of them last changed at guestIPChangedAt.
@@ -57,15 +59,6 @@ func (ports *portTable) add(port *attachedPort) {
 	ports.byKey[port.key], ports.byVNI[port.key.VNI] = port, append(ports.byVNI[port.key.VNI], port)
 }
 
-// endBackups ends the use by port of each other port's own MAC for which isEnded holds.
-func (ports *portTable) endBackups(port *attachedPort, isEnded func(fabric.MAC) bool) {
-	for _, mac := range port.listedMACs {
-		if owner := ports.byKey[fabric.Key{VNI: port.key.VNI, MAC: mac}]; owner != nil && owner.backup == port && isEnded(mac) {
-			owner.backup = nil
-		}
-	}
-}
-
 // removePort ends the use of key by a port. If that is the port's own address, its floating MACs go too.
 func (rack *rack) removePort(key fabric.Key) {
 	ports := &rack.ports
@@ -80,7 +73,7 @@ func (rack *rack) removePort(key fabric.Key) {
 	for _, mac := range slices.Clone(port.floatingMACs) {
 		rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: mac})
 	}
-	ports.endBackups(port, port.getMACs().Contains)
+	rack.endBackups(port, port.getMACs().Contains)
 	if ports.byVNI[key.VNI] = slices.DeleteFunc(ports.byVNI[key.VNI], func(other *attachedPort) bool { return other == port }); len(ports.byVNI[key.VNI]) == 0 {
 		delete(ports.byVNI, key.VNI)
 	}
@@ -102,7 +95,11 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		host.counters.countPortDrop(port, reason)
 		return
 	}
-	sourcePort := rack.claimPortMAC(port, packet.GetSource(frame))
+	if !rack.admitLenderFrame(port, frame) {
+		host.counters.PortInactive++
+		return
+	}
+	sourcePort := rack.claimPortMAC(now, port, packet.GetSource(frame))
 	source := host.admitPortFrame(now, sentAfter, rack, sourcePort, frame)
 	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) {
 		return

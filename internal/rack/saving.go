@@ -44,7 +44,7 @@ func (host *Host) IsActivatingFrame(id fabric.RackID, key fabric.Key, frame []by
 	if rack == nil || len(frame) < packet.EthernetHeaderSize {
 		return false
 	}
-	_, entry := rack.vms.findHosted(key)
+	entry := rack.findOwnVM(key)
 	return entry != nil && entry.activity == activityPrepared && entry.isActivatedBy(frame) && rack.checkPortFrame(rack.ports.byKey[key], frame) == portpolicy.Permitted
 }
 

@@ -45,7 +45,7 @@ type VMStatus struct {
 
 // GetVM returns the status of a hosted VM.
 func (host *Host) GetVM(id fabric.RackID, key fabric.Key) (VMStatus, error) {
-	rack, index, err := host.findVM(id, key)
+	rack, index, err := host.lookUpVM(id, key)
 	if err != nil {
 		return VMStatus{}, err
 	}
@@ -69,6 +69,7 @@ func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list
 }
 
 func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
+	entry = rack.findOwnVM(entry.key)
 	status := VMStatus{VM: config.VM{VNI: entry.key.VNI, MAC: entry.key.MAC, IP: entry.ip, IsManaged: entry.isManaged}, Rack: rack.id}
 	status.HasExpiredDeparture, status.StayTimes = entry.hasExpiredDeparture, entry.getStayTimes()
 	if status.Revision = host.getSavedRevision(entry); entry.isManaged {
@@ -114,7 +115,7 @@ func (rack *rack) countUnservedVMs() (refusedCount, failedCount, pendingCount in
 		if port.device != nil {
 			continue
 		}
-		if _, entry := rack.vms.findHosted(key); !entry.hasLeft {
+		if !rack.findOwnVM(key).hasLeft {
 			failedCount++
 		}
 	}
