@@ -119,6 +119,13 @@
   violation: lost_addresses
   scenario: internal/sim/testdata/empty-restart-under-loss.yaml
 
+# Isolation. Excuse 2 must not cover this.
+- name: reflector-ignores-the-lease
+  file: internal/reflector/addresses.go
+  old: "|| p.Lease.IsValid(now, r.config.TombstoneRetention) {"
+  new: "|| true {"
+  violation: isolated_advertisements
+
 # Replication, markers, the floor and the lease. The explorer must find a counterexample in the test explore.
 - name: round-awaits-no-reflector
   file: internal/readiness/round.go
