@@ -127,6 +127,18 @@ var acceptanceCases = []violationCase{
 			s.acceptRoute(5150, id, switch5, withdrawal, node.SourceSwitchCopy)
 		}
 	}},
+	{"location that a kept disk has loaded is too recent to have timed out", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = choose(isBroken, 3*time.Second, 2*time.Second)
+		s.addFault(0, 2000, history.Fault{Action: history.ActionFullDisk, Nodes: list(reflector1)})
+		s.moveVM(100, vmInRack2, 1)
+		s.setAddress(110, holders, vmInRack2, 1)
+		s.acknowledge(120, reflector2, vmInRack2, 1)
+		for _, id := range holders {
+			s.restartWithLoss(2000, id, choose(id == reflector1, "keep", "empty"))
+		}
+		s.loadAddress(2110, reflector1, vmInRack2, 2)
+		s.setAddress(2500, holders, vmInRack2, 1)
+	}},
 	{"reflector accepts the timeout of a stored location after the answer", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
 		s.acceptRoute(choose[milliseconds](isBroken, 5310, 5290), reflector1, switch5, s.restartBesideStaleDisk(), node.SourceSwitchCopy)
 	}},
