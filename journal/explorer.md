@@ -111,7 +111,7 @@ A Revocation repeats the round in most orders in which the skip of a switch does
 
 Without `skipCount`, R1 then serves an empty table. `TestAfterSetup/switch-skipped-in-turn` finds that in 41 steps. A mutant that ignores revocations survived `TestAfterSetup`, and is not listed.
 
-The mutant `answer-outlives-its-readiness` had stopped compiling. Repaired, it survives `TestAfterSetup/outdated-answer` and every other test of the explorer; why was not traced.
+The mutant `answer-outlives-its-readiness` had stopped compiling. Repaired, it survives `TestAfterSetup/outdated-answer` and every other test of the explorer; [another setup](observed-routes.md#wrong-guesses) catches it.
 `TestJoinIsRepeatedAfterAChangeOfReadiness` in `internal/edge` fails with it.
 Of the other 57 mutants, 56 are caught within 800 seeds. `timeout-ignores-lost-history` survives its scenario, and `TestRecordFromBeforeALossOfHistoryDoesNotTimeOut` fails with it.
 `restarted-switch-answers-without-routes` needed another scenario: its former one showed nothing in 400 seeds.

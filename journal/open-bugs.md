@@ -7,7 +7,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A restarted node skips the far side of a partition | `switch-returns-before-its-reflector-pauses`, `join-waits-for-second-recovery` | |
+| A restarted node skips the far side of a partition | `join-waits-for-second-recovery` | |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion` | restarted racks, and a rack without a link: only read |
 | Empty reflectors have served without some switches | `new-history-hides-copy-of-detached-rack`, `new-history-hides-copy-of-returning-switch` | |
 | A switch of a new fabric has never run | `known/early_reflector_restart_stops_collection` | |
@@ -59,7 +59,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
-| [A mutant survives](explorer.md) | | `go run ./cmd/mutants answer-outlives-its-readiness` shows it; CI runs no mutant |
 | A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `guests/migration_without_pause_loses_frames` | a design limit |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |

@@ -1,6 +1,6 @@
 # Three false alarms of the checker after dense faults
 
-Found by random simulation. Open: the product is right in each, and the checker is unchanged.
+Found by random simulation. The product is right in each. The checker [now observes](../observed-routes.md) what it inferred.
 
 | scenario in `journal/open` | `dense` seed | counter | evidence |
 |---|---|---|---|

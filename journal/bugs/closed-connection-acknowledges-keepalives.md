@@ -1,6 +1,6 @@
 # The fault emulator acknowledges data on a closed connection
 
-Found by random simulation: `dense` seed 100012397, at 9b0f4c1. Open. It is an error of the lab's TCP model, in `internal/lab/conditions`.
+Found by random simulation: `dense` seed 100012397, at 9b0f4c1. [Corrected since](../observed-routes.md#the-emulator). It was an error of the lab's TCP model, in `internal/lab/conditions`.
 
 **Got:** both reflectors finish their recovery 6.4 s after the last fault, so restarted switches are late for the final check (`final_mismatches`).
 
@@ -11,6 +11,6 @@ It still answers probes, and the recovery waits for it, at most until its exclus
 Linux answers data on a closed socket with a reset, even with unsent bytes, as a test on loopback confirmed. The switch's next KEEPALIVE would end the session within 2 s.
 A kernel also retransmits for a paused process, which the emulator does not. The case was not run with real packet loss.
 
-**Not changed:** another TCP model shifts the timing of the saved scenarios with loss.
+**Not changed at first:** another TCP model shifts the timing of the saved scenarios with loss.
 
-**Test:** `journal/open/closed-connection-acknowledges-keepalives.yaml`, 1 of 30 timing streams.
+**Test:** `internal/sim/testdata/closed-connection-acknowledges-keepalives.yaml`, 1 of 30 timing streams.
