@@ -106,7 +106,7 @@ func (agent *Agent) takeSnapshot(name admin.VMName) vmSnapshot {
 		}
 	}
 	if status.State.IsActive() {
-		snapshot.saved.TargetRack, _ = agent.host.GetDeparture(name.Rack, name.GetKey())
+		snapshot.saved.TargetRack, _ = agent.host.Migrator.GetDeparture(name.Rack, name.GetKey())
 	}
 	return snapshot
 }
@@ -131,14 +131,6 @@ func wrapVMError(name admin.VMName, err error) error {
 	return fmt.Errorf("VM %v of VNI %d in rack %d: %w", name.MAC, name.VNI, name.Rack, err)
 }
 
-// getNextSequence returns the number for the stay after the one with sequence, which is zero for an unmanaged VM.
-func getNextSequence(sequence fabric.Sequence) fabric.Sequence {
-	if sequence == 0 {
-		return 0
-	}
-	return min(sequence+1, fabric.MaxSequence)
-}
-
 // DetachVM serves admin.DetachVM.
 func (agent *Agent) DetachVM(_ context.Context, request admin.DetachRequest) (admin.VM, error) {
 	if request.IsMigration && request.ShouldReturnToHost {
@@ -149,23 +141,17 @@ func (agent *Agent) DetachVM(_ context.Context, request admin.DetachRequest) (ad
 	if err != nil {
 		return admin.VM{}, err
 	}
+	if request.IsMigration {
+		return snapshot.saved.getNextStay(), agent.leaveRack(&snapshot, nil, false)
+	}
 	vm, detached := snapshot.saved.VM, &detachment{Last: snapshot.saved}
-	switch vm.IsMigration, vm.IsInactive = request.IsMigration, request.IsMigration && snapshot.saved.State == node.VMInactive; {
-	case !request.IsMigration:
-		if vm.Sequence = 0; snapshot.saved.State.IsActive() && vm.IsManaged {
-			detached.IsDeleting = true
-		} else if snapshot.saved.State.IsActive() {
-			detached.SilentSince = time.Now()
-		}
-	case snapshot.saved.State != node.VMInactive:
-		vm.Sequence = getNextSequence(vm.Sequence)
+	if vm.IsMigration, vm.IsInactive, vm.Sequence = false, false, 0; snapshot.saved.State.IsActive() && vm.IsManaged {
+		detached.IsDeleting = true
+	} else if snapshot.saved.State.IsActive() {
+		detached.SilentSince = time.Now()
 	}
 	device, err := agent.removeVM(&snapshot, detached)
-	switch {
-	case device == nil:
-	case request.IsMigration:
-		device.HandOver()
-	default:
+	if device != nil {
 		device.Release(request.ShouldReturnToHost)
 	}
 	return vm, err

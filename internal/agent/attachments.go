@@ -28,8 +28,9 @@ const (
 type attachment struct {
 	// origin is the VM as the rack has received it. It does not change after that.
 	origin savedVM
-	// isRestored, isReturn and hasTargetSequence are those of rack.Arrival.
-	isRestored, isReturn, hasTargetSequence bool
+	// isRestored and abortedOffer are those of rack.Arrival.
+	isRestored   bool
+	abortedOffer *rack.Offer
 	// device needs the VM's lock. It is nil for an emulated VM, and after its release.
 	device Device
 	// abandonedOffer is that of the migration from which the VM has returned by a timeout, or nil.
@@ -92,8 +93,8 @@ func (agent *Agent) addVM(added, previous *attachment) error {
 // hostVM runs on the loop, or before it. It replaces what the rack has of the VM.
 func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 	name, arrival := added.origin.GetName(), newArrival(&added.origin.VM)
-	arrival.State, arrival.IsRestored, arrival.IsReturn, arrival.Revision = added.origin.State, added.isRestored, added.isReturn, added.origin.Revision
-	arrival.HasTargetSequence, arrival.HasExpiredDeparture = added.hasTargetSequence, added.origin.HasExpiredDeparture
+	arrival.State, arrival.IsRestored, arrival.AbortedOffer, arrival.Revision = added.origin.State, added.isRestored, added.abortedOffer, added.origin.Revision
+	arrival.HasExpiredDeparture = added.origin.HasExpiredDeparture
 	arrival.IsConfigured, arrival.StayTimes = added.origin.IsConfigured, added.origin.StayTimes
 	if hasDevice(&added.origin.VM) {
 		arrival.Port, arrival.GuestIPs, arrival.FurtherIPs = cmp.Or[rack.Port](added.device, missingPort{}), added.origin.GuestIPs, added.origin.FurtherIPs
@@ -123,7 +124,7 @@ func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 	}
 	if added.origin.TargetRack != fabric.NoRack {
 		// The target was valid when it was saved.
-		_ = agent.host.PrepareDeparture(now, name.Rack, name.GetKey(), added.origin.TargetRack)
+		_ = agent.host.Migrator.PrepareDeparture(now, name.Rack, name.GetKey(), added.origin.TargetRack)
 	}
 	if hosted := agent.takeSnapshot(name).saved; hosted.Sequence != added.origin.Sequence || hosted.Revision != added.origin.Revision {
 		agent.markChanged(name)

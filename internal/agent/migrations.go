@@ -44,7 +44,7 @@ func (agent *Agent) startDeparture(name admin.VMName, target fabric.RackID) (adm
 		return admin.VM{}, err
 	}
 	return agent.changeVM(name, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
-		return agent.host.PrepareDeparture(now, id, key, target)
+		return agent.host.Migrator.PrepareDeparture(now, id, key, target)
 	})
 }
 
@@ -52,7 +52,7 @@ func (agent *Agent) startDeparture(name admin.VMName, target fabric.RackID) (adm
 func (agent *Agent) PauseVM(ctx context.Context, name admin.VMName) (vm admin.VM, _ error) {
 	err := agent.callWhenPausable(ctx, name, func(now fabric.Instant) error {
 		vm = agent.takeSnapshot(name).saved.VM
-		return agent.host.PauseVM(now, name.Rack, name.GetKey())
+		return agent.host.Migrator.PauseVM(now, name.Rack, name.GetKey())
 	})
 	return vm, err
 }
@@ -62,7 +62,7 @@ func (agent *Agent) PauseVM(ctx context.Context, name admin.VMName) (vm admin.VM
 func (agent *Agent) callWhenPausable(ctx context.Context, name admin.VMName, apply func(fabric.Instant) error) error {
 	// The request's context bounds the wait.
 	return agent.pollLoop(ctx, time.Now().Add(admin.MaxWaitSeconds*time.Second), func(now fabric.Instant) (bool, error) {
-		if _, pausableAt := agent.host.GetDeparture(name.Rack, name.GetKey()); now < pausableAt {
+		if _, pausableAt := agent.host.Migrator.GetDeparture(name.Rack, name.GetKey()); now < pausableAt {
 			return false, nil
 		}
 		return true, apply(now)
@@ -105,19 +105,40 @@ func (agent *Agent) BeginMigration(_ context.Context, request admin.DepartureReq
 	if err := agent.checkLocation(&snapshot.saved); err != nil {
 		return admin.VM{}, err
 	}
-	offer := snapshot.saved.VM
-	offer.Rack, offer.IsMigration, offer.Sequence = request.TargetRack, true, getNextSequence(offer.Sequence)
-	device, err := agent.removeVM(&snapshot, &detachment{Last: snapshot.saved, Offer: &offer, OfferedAt: time.Now()})
-	if err != nil {
+	offer := snapshot.saved.getNextStay()
+	offer.Rack = request.TargetRack
+	if err := agent.leaveRack(&snapshot, &offer, request.ShouldCloseDevice); err != nil {
 		return admin.VM{}, err
-	}
-	if device != nil && request.ShouldCloseDevice {
-		device.Release(false)
-	} else if device != nil {
-		device.HandOver()
 	}
 	agent.scheduleExpiry(name, &offer)
 	return offer, nil
+}
+
+// getNextStay returns the attach request that continues the VM of saved in another rack, but for that rack's ID.
+// A port that was never activated has used up no sequence number.
+func (saved *savedVM) getNextStay() admin.VM {
+	next := saved.VM
+	if next.IsMigration, next.IsInactive = true, saved.State == node.VMInactive; !next.IsInactive && next.Sequence != 0 {
+		next.Sequence = min(next.Sequence+1, fabric.MaxSequence)
+	}
+	return next
+}
+
+// leaveRack needs the VM's lock. It ends the source's part of any migration, and withdraws nothing. With an offer, the VM can return.
+func (agent *Agent) leaveRack(snapshot *vmSnapshot, offer *admin.VM, shouldCloseDevice bool) error {
+	detached := &detachment{Last: snapshot.saved, Offer: offer}
+	if offer != nil {
+		detached.OfferedAt = time.Now()
+	}
+	device, err := agent.removeVM(snapshot, detached)
+	switch {
+	case device == nil:
+	case shouldCloseDevice:
+		device.Release(false)
+	default:
+		device.HandOver()
+	}
+	return err
 }
 
 func (agent *Agent) scheduleExpiry(name admin.VMName, offer *admin.VM) {
@@ -185,10 +206,7 @@ func (agent *Agent) CommitMigration(_ context.Context, request admin.DepartureRe
 	switch {
 	case err != nil || snapshot.findOffer(request.TargetRack) == nil:
 	case snapshot.attached != nil:
-		var device Device
-		if device, err = agent.removeVM(&snapshot, &detachment{Last: snapshot.saved}); device != nil {
-			device.HandOver()
-		}
+		err = agent.leaveRack(&snapshot, nil, false)
 	default:
 		committed := detachment{Last: snapshot.detached.Last}
 		err = agent.saveDetachment(&committed, snapshot.isConfigured, func(fabric.Instant) error {
@@ -214,7 +232,7 @@ func (agent *Agent) AbortMigration(_ context.Context, request admin.DepartureReq
 	case offer == nil:
 		return snapshot.saved.VM, snapshot.hostErr
 	}
-	resumed := &attachment{origin: snapshot.saved, isReturn: true, hasTargetSequence: !request.IsRefused}
+	resumed := &attachment{origin: snapshot.saved, abortedOffer: &rack.Offer{Sequence: offer.Sequence}}
 	if snapshot.detached != nil {
 		resumed.origin = snapshot.detached.Last
 	}

@@ -51,14 +51,14 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 	case activityPrepared, activitySuperseded:
 		host.beginStay(now, now, rack, index)
 	case activityActive:
-		if rack.migrations.departures[key] != nil || rack.vms.entries[index].hasExpiredDeparture {
+		if rack.migrations.departures[key] != nil {
 			host.renewClaim(now, rack, index)
 		} else if entry := &rack.vms.entries[index]; entry.isManaged && !entry.hasPort {
 			// No frame of a guest could show later that this call has followed another rack's claim.
 			entry.confirmedAt = host.readFabricTime(now, rack)
 			host.observeChange(rack.id, key)
 		}
-		host.resetMigrations(now, rack, key)
+		host.Migrator.resetMigrations(now, rack, key)
 	}
 	return nil
 }
@@ -66,7 +66,7 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 // renewClaim follows the orchestrator's word that the active VM at index has stayed here, although it was to migrate.
 func (host *Host) renewClaim(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
-	if entry.hasExpiredDeparture = false; entry.isManaged {
+	if entry.isManaged {
 		entry.beginClaim(claimCanceled, host.readFabricTime(now, rack))
 		host.activate(now, rack, index)
 	}
@@ -95,7 +95,8 @@ func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 
 func (rack *rack) deactivate(entry *vm, reason activity) {
 	entry.activity, entry.announcement, entry.senderIP = reason, 0, 0
-	entry.isAccepted, entry.claim, entry.hasExpiredDeparture = false, claimOrdinary, false
+	entry.isAccepted, entry.claim = false, claimOrdinary
+	rack.migrations.forgetExpired(entry.key)
 	rack.vms.setPending(entry, false)
 	rack.discardAnnouncements(entry.key)
 }
@@ -132,7 +133,7 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 	}
 	if previous != activityActive {
 		host.observeChange(rack.id, owner)
-		host.resetMigrations(now, rack, entry.key)
+		host.Migrator.resetMigrations(now, rack, entry.key)
 	}
 }
 

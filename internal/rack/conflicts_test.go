@@ -90,14 +90,14 @@ func (racks *rivalRacks) restartRack(t *testing.T, f *fixture, port Port) {
 }
 
 func (racks *rivalRacks) prepareDeparture() {
-	racks.source.requireNoError(racks.source.host.PrepareDeparture(racks.source.Now, testRack, racks.key, targetRack))
+	racks.source.requireNoError(racks.source.host.Migrator.PrepareDeparture(racks.source.Now, testRack, racks.key, targetRack))
 	racks.runFor(minPreparationTime)
 }
 
 func (racks *rivalRacks) abortMigration(port Port) {
 	racks.removeVM(racks.source)
 	racks.source.requireNoError(racks.source.host.AddVM(racks.source.Now, testRack, Arrival{
-		VM: makeVM(1, true), Sequence: 11, Port: port, IsMigration: true, IsReturn: true, HasTargetSequence: true,
+		VM: makeVM(1, true), Sequence: 11, Port: port, IsMigration: true, AbortedOffer: &Offer{Sequence: 11},
 	}))
 	racks.runFor(time.Millisecond)
 }

@@ -98,7 +98,7 @@ func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, fram
 	if output.IsFromPort && packet.GetDestination(frame).IsMulticast() && len(rack.ports.byVNI[output.VNI]) > 1 {
 		host.dateFrame(now, rack, link, &output)
 	}
-	host.retainCopy(now, rack, link, &output)
+	host.Migrator.retainCopy(now, rack, link, &output)
 	host.sendPacket(link, &output)
 	return link
 }
@@ -148,7 +148,7 @@ func (host *Host) deliverFrame(now fabric.Instant, rack *rack, delivery Delivery
 	var target *vm
 	if target, delivery.IsTaken = rack.findTarget(delivery.VNI, delivery.Frame); delivery.IsTaken {
 		host.deliverLocally(now, now.Add(-delivery.age), rack, delivery.VNI, nil, target, delivery.Frame)
-	} else if host.deferFrame(now, rack, delivery, id) {
+	} else if host.Migrator.deferFrame(now, rack, delivery, id) {
 		return
 	}
 	host.receive(now, delivery)

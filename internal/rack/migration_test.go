@@ -55,9 +55,9 @@ func TestSourceAnswersOnlyUndeliveredFramesWithNack(t *testing.T) {
 		}
 	}
 	prepareAndPause := func() {
-		f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+		f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
 		expectDelivery("prepared", true)
-		f.requireNoError(f.host.PauseVM(f.Now, testRack, getKey(vm)))
+		f.requireNoError(f.host.Migrator.PauseVM(f.Now, testRack, getKey(vm)))
 		expectDelivery("paused", false)
 	}
 	prepareAndPause()
@@ -67,15 +67,15 @@ func TestSourceAnswersOnlyUndeliveredFramesWithNack(t *testing.T) {
 	f.RunFor(packet.MaxDowntime + time.Second)
 	expectDelivery("after the timeout of the pause", true)
 
-	if err := f.host.PauseVM(f.Now, testRack, getKey(vm)); !errors.Is(err, ErrNoDeparture) {
+	if err := f.host.Migrator.PauseVM(f.Now, testRack, getKey(vm)); !errors.Is(err, ErrNoDeparture) {
 		t.Errorf("a pause without a departure returns %v, expected ErrNoDeparture", err)
 	}
 	for _, target := range []fabric.RackID{fabric.NoRack, testRack, fabric.MaxRackID + 1} {
-		if err := f.host.PrepareDeparture(f.Now, testRack, getKey(vm), target); !errors.Is(err, ErrTargetRack) {
+		if err := f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), target); !errors.Is(err, ErrTargetRack) {
 			t.Errorf("a departure to rack %d returns %v, expected ErrTargetRack", target, err)
 		}
 	}
-	f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+	f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
 	_, err := f.host.RemoveVM(testRack, getKey(vm))
 	f.requireNoError(err)
 	expectDelivery("detached", false)
@@ -125,7 +125,7 @@ func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
 	for offset, expected := range map[time.Duration]node.VMState{10 * time.Millisecond: node.VMPending, minPortStay: node.VMSuperseded} {
 		vm := makeVM(1, true)
 		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
-		f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+		f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
 		f.RunFor(time.Second)
 		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 		// The switches accept the cancellation before they have the target's claim.
@@ -140,7 +140,7 @@ func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
 func TestCancellationOutlastsRestartAndAcceptance(t *testing.T) {
 	vm := makeVM(1, true)
 	f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
-	f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+	f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
 	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 	saved, err := f.host.GetVM(testRack, getKey(vm))
 	f.requireNoError(err)
@@ -154,7 +154,7 @@ func TestCancellationOutlastsRestartAndAcceptance(t *testing.T) {
 
 func TestReturnedVMOutranksClaimOfTargetWithoutTakingAnotherNumber(t *testing.T) {
 	vm := makeVM(1, true)
-	f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10, IsMigration: true, IsReturn: true})
+	f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10, IsMigration: true, AbortedOffer: &Offer{Sequence: 11}})
 	f.expectOutputs(0, "0s #10")
 	rejection := f.newVerdict(vm, 10, 11, false)
 	// The clock of the target is ahead.
@@ -167,7 +167,7 @@ func TestDeliveredFrameIsNotSentToTargetOfCanceledMigration(t *testing.T) {
 	vm, sender := makeVM(1, true), makeVM(99, true)
 	f, port := newPortFixture(t, Arrival{VM: vm})
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: sender, Port: &recordingPort{}}))
-	f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+	f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
 	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 	f.RunFor(packet.MaxDowntime)
 	f.TakeOutputs()
@@ -188,7 +188,7 @@ func TestCancellationDoesNotOutrankNextMove(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			vm, sequence := makeVM(1, true), fabric.Sequence(10)
 			f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: sequence})
-			f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+			f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
 			f.RunFor(canceledAt)
 			f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 			for _, winner := range winners {
@@ -205,8 +205,8 @@ func TestCancellationDoesNotOutrankNextMove(t *testing.T) {
 func TestCancellationAfterPauseTimeoutOutranksTargetAlsoAfterRestart(t *testing.T) {
 	vm := makeVM(1, true)
 	original, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
-	original.requireNoError(original.host.PrepareDeparture(original.Now, testRack, getKey(vm), targetRack))
-	original.requireNoError(original.host.PauseVM(original.Now, testRack, getKey(vm)))
+	original.requireNoError(original.host.Migrator.PrepareDeparture(original.Now, testRack, getKey(vm), targetRack))
+	original.requireNoError(original.host.Migrator.PauseVM(original.Now, testRack, getKey(vm)))
 	original.RunFor(packet.MaxDowntime + time.Second)
 	saved, err := original.host.GetVM(testRack, getKey(vm))
 	original.requireNoError(err)
@@ -225,7 +225,7 @@ func TestDeletionAfterCancellationWithdrawsOnlyEarlierClaimOfTarget(t *testing.T
 	for offset, isPending := range map[time.Duration]bool{-10 * time.Millisecond: true, 10 * time.Millisecond: false, minPortStay: false} {
 		vm := makeVM(1, true)
 		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
-		f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+		f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
 		f.RunFor(time.Second)
 		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 		f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))

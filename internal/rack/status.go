@@ -71,7 +71,7 @@ func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list
 func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	entry = rack.findOwnVM(entry.key)
 	status := VMStatus{VM: config.VM{VNI: entry.key.VNI, MAC: entry.key.MAC, IP: entry.ip, IsManaged: entry.isManaged}, Rack: rack.id}
-	status.HasExpiredDeparture, status.StayTimes = entry.hasExpiredDeparture, entry.getStayTimes()
+	status.HasExpiredDeparture, status.StayTimes = rack.migrations.hasDeparture(entry.key, migrationExpired), entry.getStayTimes()
 	if status.Revision = host.getSavedRevision(entry); entry.isManaged {
 		status.Sequence = entry.sequence
 	}

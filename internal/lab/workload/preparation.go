@@ -12,7 +12,7 @@ import (
 // prepareMove tells the local racks of event. sequence is the number of the VM's next stay.
 func (workload *Workload) prepareMove(now fabric.Instant, event plan.Event, sequence fabric.Sequence) (err error) {
 	if workload.locations[event.VM] == event.From {
-		err = workload.PrepareDeparture(now, event.From, workload.plan.GetKey(event.VM), event.To)
+		err = workload.Migrator.PrepareDeparture(now, event.From, workload.plan.GetKey(event.VM), event.To)
 	}
 	if !workload.localRacks[event.To] {
 		return err
@@ -26,5 +26,5 @@ func (workload *Workload) pauseSource(now fabric.Instant, event plan.Event) erro
 		return nil
 	}
 	workload.isPaused[event.VM] = true
-	return workload.PauseVM(now, event.From, workload.plan.GetKey(event.VM))
+	return workload.Migrator.PauseVM(now, event.From, workload.plan.GetKey(event.VM))
 }
