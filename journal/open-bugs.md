@@ -15,7 +15,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A restarted switch takes an older location | `source-skipped-during-own-isolation` | |
 | Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
 | Every node restarts with a wrong wall clock | `time-jumps-back-after-holdover` | |
-| Moves of an unmanaged VM are misordered | `known/reused_high_sequence_misorders_moves`, `operator/upgraded_high_sequence_misorders_moves` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
+| Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | A restored VM becomes a duplicate | `known/restored_vm_overrides_move_before_collection` | |
 | A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | |
 | A silent move of a declared IP | none | a [design limit](silent-ip-moves.md#the-first-answer) |

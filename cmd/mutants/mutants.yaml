@@ -58,8 +58,8 @@
   violation: stale_overrides
 - name: claim-increments-the-known-number
   file: internal/edge/learning/learn.go
-  old: "sequence := max(fabric.Sequence(claimedAt), record.Sequence+1)"
-  new: "sequence := record.Sequence + 1"
+  old: "sequence, revision := record.GetSuccessor(claimedAt)"
+  new: "sequence, revision := record.Sequence+1, fabric.Timestamp(0)"
   violation: stale_overrides
 - name: late-announcement-takes-the-known-number
   file: internal/edge/learning/learn.go

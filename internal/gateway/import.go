@@ -323,7 +323,7 @@ func (g *Gateway) writeAddress(record *fabric.Address, best *path) {
 		if record.Rack != fabric.NoRack {
 			claimedAt = claimedAt.Add(min(best.receivedAt.Sub(g.now), 0))
 		}
-		expected.Sequence, expected.Revision = getNextSequence(record.Sequence, claimedAt), record.GetSuccessorRevision(claimedAt)
+		expected.Sequence, expected.Revision = record.GetSuccessor(claimedAt)
 	}
 	g.importer.isWriting = true
 	err := g.table.WriteAddress(g.now, &expected)

@@ -10,4 +10,4 @@ Found by an independent tester (a model). `test/bugs/operator/upgraded_high_sequ
 - **Cause, from the code:** that record has no revision, so `GetSuccessorRevision` (internal/fabric/records.go) returns 0, and `claimAddress` (internal/edge/learning/learn.go) adds 1 at each move.
 - **Earlier builds, 1 run each:** 9e7446b fails too, so this is no regression. A fabric of only 0e3c786 has the earlier bug.
 
-**Open,** with [its cause](reused-high-sequence-misorders-moves.md).
+**Fixed** with [its cause](reused-high-sequence-misorders-moves.md).
