@@ -1,4 +1,4 @@
-// Mutants builds evpn with each defect of mutants.yaml, and shows that random simulation or the explorer catches it.
+// Mutants builds evpn with each defect of mutants.yaml, and shows that random simulation, the explorer or a test catches it.
 // Run it in the module's root:
 //
 //	go run ./cmd/mutants [flags] [NAME...]
@@ -109,6 +109,9 @@ func (r *runner) runMutant(ctx context.Context, m *mutant) (isCaught bool, err e
 	overlayPath, err := m.writeOverlay(r.directory)
 	if err != nil {
 		return false, err
+	}
+	if m.Test != "" {
+		return r.testMutant(ctx, m, overlayPath)
 	}
 	if m.Explore != "" {
 		return r.exploreMutant(ctx, m, overlayPath)

@@ -24,6 +24,8 @@ type mutant struct {
 	Violation report.Violation `yaml:"violation"`
 	// Explore names a test of the explorer that must find a counterexample. It replaces the three fields above.
 	Explore string `yaml:"explore"`
+	// Test is a package's directory, a space and a test that must fail. It replaces the four fields above.
+	Test string `yaml:"test"`
 }
 
 func loadMutants(path string) ([]mutant, error) {

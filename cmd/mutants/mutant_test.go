@@ -22,8 +22,8 @@ func TestEachMutantStillApplies(t *testing.T) {
 		if _, err := m.mutateSource(moduleRoot); err != nil {
 			t.Errorf("%v. After a move or a rename, run 'go run ./cmd/mutants -update'", err)
 		}
-		if _, isCounter := report.New().Violations[m.Violation]; isCounter == (m.Explore != "") || isUsed[m.Name] || strings.Contains(strings.TrimSpace(m.Old), "\n") {
-			t.Errorf("mutant %q: expected a unique name, one line, and either explore or a violation counter instead of %q", m.Name, m.Violation)
+		if _, isCounter := report.New().Violations[m.Violation]; isCounter == (m.Explore != "" || m.Test != "") || isUsed[m.Name] || strings.Contains(strings.TrimSpace(m.Old), "\n") {
+			t.Errorf("mutant %q: expected a unique name, one line, and explore, test or a violation counter instead of %q", m.Name, m.Violation)
 		}
 		if err = new(chaos.Focus).Set(m.Focus); err == nil && m.Scenario != "" {
 			_, err = scenario.LoadFile(filepath.Join(moduleRoot, m.Scenario))

@@ -126,6 +126,48 @@
   new: "|| true {"
   violation: isolated_advertisements
 
+# The VM store
+- name: call-takes-effect-after-failed-commit
+  file: internal/agent/saving.go
+  old: "return wrapSaveError(err)"
+  new: "return wrapSaveError(nil)"
+  test: internal/sim TestLifecycleModel
+- name: store-reads-staged-frame
+  file: internal/agent/vmstore/format.go
+  old: "len(second.payloads)+1:"
+  new: "len(second.payloads):"
+  test: internal/agent/vmstore TestFailedCommitChangesNothing
+- name: store-commits-abandoned-request
+  file: internal/agent/vmstore/batch.go
+  old: "call.key != \"\" && !call.isDone()"
+  new: "call.key != \"\""
+  test: internal/agent/vmstore TestAbandonedCommitIsNeverWrittenToSecondFile
+- name: store-keeps-late-commit
+  file: internal/agent/vmstore/batch.go
+  old: "if !call.isDone() {"
+  new: "if true {"
+  test: internal/agent/vmstore TestFailedCommitChangesNothing
+- name: store-overwrites-its-complete-file-first
+  file: internal/agent/vmstore/mirror.go
+  old: "firstFile + secondFile - files.completeFile"
+  new: "files.completeFile"
+  test: internal/agent/vmstore TestStoreKeepsWhatItHasConfirmed
+- name: store-keeps-no-reserve
+  file: internal/agent/vmstore/batch.go
+  old: "call.value != nil && store.records[call.key] == nil"
+  new: "false"
+  test: internal/agent/vmstore TestFullDiskRefusesOnlyNewRecords
+- name: store-forgets-departed-entry-of-vms
+  file: internal/agent/records.go
+  old: " && !isConfigured {"
+  new: " {"
+  test: internal/agent TestEntryOfVMsIsImportedWhenItAppears
+- name: store-lacks-changes-of-the-rack
+  file: internal/agent/saving.go
+  old: "agent.store.Put(formatRecordKey(name), value)"
+  new: "_ = value"
+  test: internal/sim TestLifecycleModel
+
 # Replication, markers, the floor and the lease. The explorer must find a counterexample in the test explore.
 - name: round-awaits-no-reflector
   file: internal/readiness/round.go

@@ -23,6 +23,17 @@ func listConfiguredVMs(settings config.RackHost) map[admin.VMName]config.VM {
 	return names
 }
 
+// importConfiguredVMs precedes the loop. It stores the stay of each entry that records lacks, and returns their number.
+func (agent *Agent) importConfiguredVMs(records map[string][]byte) (count int) {
+	for name := range agent.configured {
+		if records[formatRecordKey(name)] == nil {
+			agent.putCurrentRecord(name)
+			count++
+		}
+	}
+	return count
+}
+
 // MarkUnlisted runs on the loop. A VM that next lacks stays until the restart, but another rack may start it before that.
 func (agent *Agent) MarkUnlisted(next config.RackHost) {
 	listed := listConfiguredVMs(next)

@@ -39,8 +39,7 @@ func Start(options Options) (*Agent, error) {
 	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
 		agent.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
 	})
-	restoredCount := agent.restoreVMs(records)
-	if agent.putConfiguredVMs(); restoredCount < len(agent.configured) {
+	if agent.restoreVMs(records); agent.importConfiguredVMs(records) > 0 {
 		// A stay that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.
 		_ = store.Flush(context.Background())
 	}
@@ -52,14 +51,6 @@ func Start(options Options) (*Agent, error) {
 		workers.Wait()
 	}
 	return agent, nil
-}
-
-// putConfiguredVMs runs while the loop does not.
-func (agent *Agent) putConfiguredVMs() {
-	for name := range agent.configured {
-		snapshot := agent.takeSnapshot(name)
-		agent.putRecord(name, snapshot.getRecord())
-	}
 }
 
 // CheckRestart refuses a restart while the disk is stalled, because the next process may be unable to read it.
@@ -83,8 +74,7 @@ func (agent *Agent) Close() {
 		}
 	}
 	for _, name := range agent.changes.listNames() {
-		snapshot := agent.takeSnapshot(name)
-		agent.putRecord(name, snapshot.getRecord())
+		agent.putCurrentRecord(name)
 	}
 	if err := agent.store.Flush(context.Background()); err != nil {
 		agent.logger.Error("cannot save the last changes of the VMs", "error", err)

@@ -14,16 +14,15 @@ import (
 	"bilvane.example/evpn/internal/tap"
 )
 
-// restoreVMs runs before the loop, and returns the number of configured VMs that have had a record. One VM that cannot be
-// restored does not keep the others from working.
-func (agent *Agent) restoreVMs(records map[string][]byte) (configuredCount int) {
+// restoreVMs runs before the loop, and deletes from records those that are obsolete or unreadable. One VM that cannot be restored does
+// not keep the others from working.
+func (agent *Agent) restoreVMs(records map[string][]byte) {
 	restoreAndLog := func(name admin.VMName, record *decodedRecord) {
 		err := agent.restoreVM(record)
 		if errors.Is(err, errNotConfigured) || errors.Is(err, rack.ErrUnknownRack) {
 			// A later return of the entry, or of the rack, must not continue this stay.
 			agent.putRecord(name, nil)
-		} else if _, isConfigured := agent.configured[name]; isConfigured {
-			configuredCount++
+			delete(records, formatRecordKey(name))
 		}
 		if err != nil && !errors.Is(err, errNotConfigured) {
 			agent.logger.Error("cannot restore a VM; attach it again", "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", err)
@@ -36,6 +35,7 @@ func (agent *Agent) restoreVMs(records map[string][]byte) (configuredCount int) 
 		switch err := json.Unmarshal(records[key], &record); {
 		case err != nil:
 			agent.logger.Error("cannot read the record of a VM; attach it again", "key", key, "error", err)
+			delete(records, key)
 		case record.Detached != nil:
 			restoreAndLog(record.Detached.Last.GetName(), &record)
 		case record.ImportedFileTime.IsZero():
@@ -54,7 +54,6 @@ func (agent *Agent) restoreVMs(records map[string][]byte) (configuredCount int) 
 			go agent.devices.RemoveOrphan(getLocation(&attached.origin.VM), attached.origin.Identity)
 		}
 	}
-	return configuredCount
 }
 
 var errNotConfigured = errors.New("vms no longer has the VM with these settings")
@@ -68,7 +67,11 @@ func (agent *Agent) restoreVM(record *decodedRecord) error {
 	case record.IsConfigured && record.State.IsActive() && record.TargetRack == fabric.NoRack && !record.HasExpiredDeparture &&
 		portpolicy.Equal(&record.Policy, new(portpolicy.Policy)):
 		// The rack has the VM from its configuration, and announces it with the others.
-		agent.host.RestoreStay(agent.getNow(), record.Rack, record.GetName().GetKey(), record.Sequence, record.Revision, record.StayTimes)
+		name := record.GetName()
+		agent.host.RestoreStay(agent.getNow(), name.Rack, name.GetKey(), record.Sequence, record.Revision, record.StayTimes)
+		if status, _ := agent.host.GetVM(name.Rack, name.GetKey()); status.Revision != record.Revision || status.StayTimes != record.StayTimes {
+			agent.putCurrentRecord(name)
+		}
 		return nil
 	}
 	if err := validateVM(&record.VM); err != nil {

@@ -87,6 +87,12 @@ func (agent *Agent) putRecord(name admin.VMName, record vmRecord) {
 	}
 }
 
+// putCurrentRecord runs while the loop does not.
+func (agent *Agent) putCurrentRecord(name admin.VMName) {
+	snapshot := agent.takeSnapshot(name)
+	agent.putRecord(name, snapshot.getRecord())
+}
+
 // saveChange needs the VM's lock. It returns once the changes that have been marked so far are durable.
 func (agent *Agent) saveChange(name admin.VMName) error {
 	if err := agent.putChanges(name); err != nil {

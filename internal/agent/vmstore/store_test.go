@@ -187,14 +187,19 @@ func TestStoreKeepsWhatItHasConfirmed(t *testing.T) {
 			random, disk, permitted := rand.New(rand.NewPCG(uint64(seed), 0)), &agenttest.Disk{}, map[string][]string{"a": {""}, "b": {""}, "c": {""}}
 			defer disk.SetFault(agenttest.Healthy, 0)
 			store, _ := openStore(t, disk.Open())
-			defer func() { store.Close() }()
+			defer func() {
+				if store != nil {
+					store.Close()
+				}
+			}()
 			for step := range 200 {
 				key, value := string(rune('a'+random.IntN(3))), fmt.Sprint(step, strings.Repeat("x", random.IntN(9000)))
 				switch action := random.IntN(10); {
 				case action < 2:
 					disk.SetFault(agenttest.DiskFault(random.IntN(2)*random.IntN(int(agenttest.DiskFaultCount))), random.IntN(6))
 				case action < 4:
-					if store.Close(); action == 3 {
+					store.Close()
+					if store = nil; action == 3 {
 						disk.LosePower(random)
 					}
 					var records map[string][]byte
