@@ -24,14 +24,18 @@ func listConfiguredVMs(settings config.RackHost) map[admin.VMName]config.VM {
 }
 
 // importConfiguredVMs precedes the loop. It stores the stay of each entry that records lacks, and returns their number.
-func (agent *Agent) importConfiguredVMs(records map[string][]byte) (count int) {
+func (agent *Agent) importConfiguredVMs(records map[string][]byte) int {
+	imported := map[string][]byte{}
 	for name := range agent.configured {
-		if records[formatRecordKey(name)] == nil {
-			agent.putCurrentRecord(name)
-			count++
+		if key := formatRecordKey(name); records[key] == nil {
+			snapshot := agent.takeSnapshot(name)
+			value, err := encodeRecord(snapshot.getRecord())
+			agent.logSaveError(name, err)
+			imported[key] = value
 		}
 	}
-	return count
+	agent.store.PutAll(imported)
+	return len(imported)
 }
 
 // MarkUnlisted runs on the loop. A VM that next lacks stays until the restart, but another rack may start it before that.

@@ -135,14 +135,19 @@ func (store *Store) wakeWriter() {
 }
 
 // Put records a change that has taken effect. It does not wait, and the write is repeated until it succeeds.
-func (store *Store) Put(key string, value []byte) {
+func (store *Store) Put(key string, value []byte) { store.PutAll(map[string][]byte{key: value}) }
+
+// PutAll is Put for each of records, which share one write.
+func (store *Store) PutAll(records map[string][]byte) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	if !bytes.Equal(store.records[key], value) {
-		store.setRecord(key, value)
-		store.putCount++
-		store.unsavedKeys[key] = store.putCount
-		store.wakeWriter()
+	for key, value := range records {
+		if !bytes.Equal(store.records[key], value) {
+			store.setRecord(key, value)
+			store.putCount++
+			store.unsavedKeys[key] = store.putCount
+			store.wakeWriter()
+		}
 	}
 }
 

@@ -88,15 +88,18 @@ func (operation *fileOperation) run() (err error) {
 	return os.NewSyscallError("fdatasync "+operation.Path, unix.Fdatasync(int(file.Fd())))
 }
 
-// extendFile writes zeros, because the first write to a range of fallocate changes metadata. It keeps no partial extension,
-// whose space the other file may need.
+// extendFile keeps no partial extension, whose space the other file may need.
 func extendFile(file *os.File, size int64) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
 	if info.Size() < size {
-		if _, err := file.WriteAt(make([]byte, size-info.Size()), info.Size()); err != nil {
+		err := os.NewSyscallError("fallocate "+file.Name(), unix.Fallocate(int(file.Fd()), 0, info.Size(), size-info.Size()))
+		if errors.Is(err, errors.ErrUnsupported) {
+			_, err = file.WriteAt(make([]byte, size-info.Size()), info.Size())
+		}
+		if err != nil {
 			return errors.Join(err, file.Truncate(info.Size()))
 		}
 	}
