@@ -30,6 +30,18 @@ The kernel of these tests has no `act_police`, so they use the same filter witho
 The rule is `dup` and `drop`, because the library has no `fwd` expression.
 In recent kernels a chain outlives its device and hooks the next one of that name, so the rule tests the interface index. Each first attach removes the chains of deleted interfaces.
 
+## Cost
+
+With 300 veth interfaces on three shared cores, in two or three runs of each release:
+
+| | 0.3 | now |
+|---|---|---|
+| an attach | 9 to 10 ms | 15 to 18 ms |
+| idle CPU, for the check of each interface once a second | 10 to 12% of a core | 22 to 24%. It was 27% while each check read the rules instead of the ruleset's generation |
+| from a restart to the first ping | 0.8 to 1.0 s | 1.0 to 1.1 s |
+
+One iperf3 stream had 1.11 Gbit/s through tc, and 1.26 through netfilter (one run of 2 s each). Subscribing to netlink's notifications would end the polling; that was not built.
+
 ## Detach
 
 Setting the interface down would be enough until some network manager sets it up, so the redirection stays too. Its target is gone, so it drops. `--return-to-host` is the former behavior.

@@ -17,7 +17,11 @@ After one frame from a virtual MAC of VRRP, a guest got 20 of 20 frames for the 
 | An update during a prepared migration? | The source refuses until the caller says that the destination has it. The command does both | Updating only the source: QEMU's RARP would activate the former policy. Rack processes have no channel to each other |
 | Spanning tree? | Dropped with the other 15 addresses of IEEE 802.1Q table 8-1 | A Linux bridge without STP forwards BPDUs, so that others find loops through it. A port passes only its own MACs, so no loop forms through a guest |
 
+A VM without a device sends no frames, so its `ips` only wait for a migration to a device. `vm update` sets them for a VM of `vms` too. The configuration has no such key:
+it would change nothing there, and would put a slice into each of the 1.8 million entries of a lab.
+
 `FuzzCheck` compares each permitted frame with what gopacket reads in it, and with the claim that a switch would learn.
+Its one finding was the oracle's: gopacket reads the EtherType 0xffff as IP. It then passed 750,000 inputs.
 The simulator has no ports, so these rules have no mutants. `TestCheckFindsEachReasonInEachEncapsulation` has a case on either side of each.
 
 ## Listed and used virtual MACs

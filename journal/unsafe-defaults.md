@@ -8,6 +8,7 @@ A model read the documentation and the code of 0.3 for defaults that lose, leak 
 |---|---|---|
 | A detach returned the interface to the host | [it stays closed](fail-closed-interfaces.md) | a flag, for whoever reuses the interface |
 | Any port could take a virtual MAC that another lists | [it is reserved in its rack](port-policy.md) | a VRRP group lists it on all routers or on none |
+| `attach` refused 1 in 64 random MACs | [1 in 2 million](reserved-macs.md) | none |
 | The main QEMU recipe lost the frames of the downtime | it has `vm pause` | none |
 | An operator's certificate lasted a year, and cannot be revoked | 30 days | a monthly renewal, or `--validity`. A reader's keeps the year: it changes nothing, and its expiry would silently end the monitoring |
 | The help of `restart --force` named three of the checks that it skips | it names all. The checks for nodes of 0.2, whose upgrade needed the flag, are gone | none |

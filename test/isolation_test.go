@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/nftables"
+
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/node"
 )
@@ -122,4 +124,31 @@ func TestDetachedInterfaceCanBecomeGuest(t *testing.T) {
 	guest.expectSuccess("ip address add 192.168.0.2/24 dev eth0")
 	nodes.attachGuest(guest, 1, "--vni 100 --managed")
 	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
+}
+
+// A table that another socket owns refuses each chain, as a kernel without nf_tables does.
+func TestInterfaceWithoutNetfilterFailsOnlyBehindOtherFilter(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "ping", "tc")
+	host, client := newNamespace(t), newGuest(t, 1)
+	newVethGuest(t, host, "vnet0", 2)
+	if err := host.runInside(func() error {
+		connection, err := nftables.New(nftables.AsLasting())
+		if err != nil {
+			return err
+		}
+		t.Cleanup(func() { _ = connection.CloseLasting() })
+		connection.AddTable(&nftables.Table{Family: nftables.TableFamilyNetdev, Name: "evpn", Flags: nftables.TableFlagOwner})
+		return connection.Flush()
+	}); err != nil {
+		t.Fatal(err)
+	}
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	nodes.attachGuest(client, 2, "--vni 100 --managed")
+	nodes.attachInterface(host, "vnet0", 1, 2)
+	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
+	host.expectSuccess(addAcceptingFilter)
+	nodes.waitForOutput("vm list"+formatVMFlags(1, 2), "needs nf_tables")
+	waitUntil(t, "the interface is down", func() bool { return host.expectSuccess("ip link show vnet0 up") == "" })
 }

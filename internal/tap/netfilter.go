@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,7 +26,17 @@ var ownTable = &nftables.Table{Family: nftables.TableFamilyNetdev, Name: ownName
 const chainPrefix = "index"
 
 // chainRedirector redirects by netfilter, in the network namespace in which it was opened.
-type chainRedirector struct{ connection *nftables.Conn }
+type chainRedirector struct {
+	connection *nftables.Conn
+	// verified has the last check of each chain, by the index of its interface. Reading a rule costs more than reading the generation.
+	verified map[int]verifiedChain
+}
+
+// verifiedChain means that a chain had the rule with description in that generation of the ruleset.
+type verifiedChain struct {
+	generation  uint32
+	description string
+}
 
 // errNoNetfilter is the result of redirectInput on a kernel without NETLINK_NETFILTER.
 var errNoNetfilter = errors.New("the kernel has no netfilter")
@@ -36,7 +47,7 @@ func openChainRedirector() (chainRedirector, error) {
 	if errors.Is(err, unix.EPROTONOSUPPORT) {
 		return chainRedirector{}, nil
 	}
-	return chainRedirector{connection}, err
+	return chainRedirector{connection, map[int]verifiedChain{}}, err
 }
 
 func (redirector chainRedirector) close() {
@@ -58,8 +69,16 @@ func (redirector chainRedirector) redirectInput(from *netlink.LinkAttrs, toIndex
 	}
 	// A hook follows a name, which from may change, and which another interface may get after its deletion.
 	description := fmt.Sprintf("%s to index %d", from.Name, toIndex)
-	rules, err := connection.GetRules(ownTable, chain)
-	if err == nil && len(rules) == 1 && string(rules[0].UserData) == string(encodeComment(description)) {
+	generation, err := connection.GetGen()
+	if err != nil {
+		return err
+	}
+	current := verifiedChain{generation.ID, description}
+	if redirector.verified[from.Index] == current {
+		return nil
+	}
+	if rules, err := connection.GetRules(ownTable, chain); err == nil && len(rules) == 1 && bytes.Equal(rules[0].UserData, encodeComment(description)) {
+		redirector.verified[from.Index] = current
 		return nil
 	}
 	connection.AddTable(ownTable)

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/portpolicy"
 )
 
 // vmDestination holds the flags that name the rack to which a VM moves.
@@ -195,8 +197,13 @@ func newPrepareCommand() *cobra.Command {
 		if vm, err = destination.attachInactiveVM(ctx, vm); err != nil {
 			return vm, err
 		}
-		if _, err := admin.PrepareDeparture.Call(ctx, options.client, admin.DepartureRequest{VMName: name, TargetRack: vm.Rack}); err != nil {
+		departing, err := admin.PrepareDeparture.Call(ctx, options.client, admin.DepartureRequest{VMName: name, TargetRack: vm.Rack})
+		if err != nil {
 			return vm, fmt.Errorf("the inactive port is in rack %d, but rack %d does not know of it: %w", vm.Rack, name.Rack, err)
+		}
+		// The source refuses an update of its own only from now on.
+		if !portpolicy.Equal(&departing.Policy, &source.Policy) || !slices.Equal(departing.MACs, source.MACs) {
+			return vm, fmt.Errorf("the VM was updated meanwhile, so its port in rack %d has the former settings: repeat the update, with --inventory or --to-admin", vm.Rack)
 		}
 		return vm, nil
 	})
