@@ -58,6 +58,12 @@ func (entry *vm) followsStayOf(winner *fabric.Address) bool {
 	return entry.isStayRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.restoredRevision
 }
 
+// hasMadeClaim reports whether winner, a version of the VM's own rack, dates the claim that entry continues. An earlier process
+// has then adopted its number, and has ended before that was saved.
+func (entry *vm) hasMadeClaim(winner *fabric.Address) bool {
+	return entry.isStayRestored && winner.Revision != 0 && time.Duration(winner.Revision-entry.getClaimTime()).Abs() <= maxSequenceSkew
+}
+
 // wasConfirmedAfter reports whether verdict names another rack's tombstone with the number of entry, and ActivateVM has followed that claim.
 func (entry *vm) wasConfirmedAfter(verdict *packet.Verdict) bool {
 	return verdict.IsDeleted && verdict.IsElsewhere && verdict.WinningSequence == entry.sequence &&
@@ -118,7 +124,8 @@ const (
 
 // resolveRejection also updates the claim of entry by what verdict shows. winner is the version in verdict.
 func (entry *vm) resolveRejection(verdict *packet.Verdict, winner *fabric.Address) resolution {
-	isOtherStay, isChallenge := winner.Sequence > entry.sequence || verdict.IsElsewhere, verdict.IsElsewhere && entry.isChallengedBy(winner)
+	isOwnClaim := !verdict.IsElsewhere && winner.Sequence > entry.sequence && entry.hasMadeClaim(winner)
+	isOtherStay, isChallenge := winner.Sequence > entry.sequence && !isOwnClaim || verdict.IsElsewhere, verdict.IsElsewhere && entry.isChallengedBy(winner)
 	switch {
 	case entry.canBeSuperseded() && entry.wasConfirmedAfter(verdict):
 		// The activation would have been a reclaim if the rack had known of the other claim.
@@ -139,8 +146,8 @@ func (entry *vm) resolveRejection(verdict *packet.Verdict, winner *fabric.Addres
 	switch {
 	case !isOtherStay && entry.isReclaiming():
 		return resolutionReclaim
-	case !isOtherStay && (verdict.IsDeleted || winner.Sequence == entry.sequence && winner.Revision > entry.revision):
-		// The stay has timed out, or an earlier process has not saved its last revision.
+	case !isOtherStay && (verdict.IsDeleted || isOwnClaim || winner.Sequence == entry.sequence && winner.Revision > entry.revision):
+		// The stay has timed out, or an earlier process has not saved its last version.
 		return resolutionRepeat
 	case !isOtherStay:
 		return resolutionRenew

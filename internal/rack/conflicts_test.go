@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // rivalRacks runs one VM in two racks, and gives each the verdicts of one table.
@@ -225,6 +226,27 @@ func TestDeletionAfterCancellationIsSavedWhileItIsRetained(t *testing.T) {
 	for _, isExpected := range []bool{true, false} {
 		if f.RunFor(deletionRetention * 3 / 4); f.host.IsDeletionPending(testRack, racks.key) != isExpected {
 			t.Errorf("expected a pending deletion: %t", isExpected)
+		}
+	}
+}
+
+func TestRestoredVMRecognizesItsUnsavedNumber(t *testing.T) {
+	const claimedAt = fabric.Timestamp(1000 * time.Second)
+	for name, test := range map[string]struct {
+		saved, winningRevision fabric.Timestamp
+		isElsewhere            bool
+		expected               resolution
+	}{
+		"unsaved reclaim":     {saved: -claimedAt, winningRevision: claimedAt + 1, expected: resolutionReclaim},
+		"unsaved renumbering": {saved: claimedAt, winningRevision: claimedAt, expected: resolutionRepeat},
+		"later stay":          {saved: -claimedAt, winningRevision: claimedAt.Add(time.Second), expected: resolutionYield},
+		"another rack":        {saved: -claimedAt, winningRevision: claimedAt + 1, isElsewhere: true, expected: resolutionYield},
+	} {
+		entry := vm{version: version{sequence: 10}, isManaged: true, hasPort: true, isStayRestored: true}
+		entry.restore(test.saved, StayTimes{})
+		verdict := packet.Verdict{WinningSequence: 12, WinningRevision: test.winningRevision, IsElsewhere: test.isElsewhere}
+		if result := entry.resolveRejection(&verdict, &fabric.Address{Sequence: 12, Revision: test.winningRevision}); result != test.expected {
+			t.Errorf("%s: the resolution is %d, expected %d", name, result, test.expected)
 		}
 	}
 }

@@ -27,8 +27,8 @@ type modelMachine struct {
 	devices agenttest.Devices
 	// process is nil while it is stopped.
 	process *agenttest.Process
-	// mayHaveLostChanges means that the process has ended during a fault of its disk.
-	mayHaveLostChanges bool
+	// repairedAt is the end of the last fault of disk.
+	repairedAt fabric.Instant
 }
 
 func (m *lifecycleModel) startMachines() {

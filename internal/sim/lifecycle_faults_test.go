@@ -101,7 +101,7 @@ func (m *lifecycleModel) injectMachineFault() {
 		machine.fault, name = fault, fmt.Sprint(fault, " disk")
 		undo = func() {
 			machine.disk.SetFault(agenttest.Healthy, 0)
-			machine.fault = agenttest.Healthy
+			machine.fault, machine.repairedAt = agenttest.Healthy, m.now
 			m.runAgentTasks()
 		}
 	default:
@@ -118,7 +118,9 @@ func (m *lifecycleModel) stopRackProcess(machine *modelMachine, isKilled bool) (
 	} else {
 		machine.process.Stop()
 	}
-	machine.process, machine.mayHaveLostChanges = nil, machine.mayHaveLostChanges || machine.fault != agenttest.Healthy
+	// The store repeats a failed write once a second.
+	mayHaveLostChanges := machine.fault != agenttest.Healthy || machine.repairedAt != 0 && m.now.Sub(machine.repairedAt) <= time.Second
+	machine.process = nil
 	m.killNode(machine.id)
 	return func() {
 		m.startNode(machine.id)
@@ -127,10 +129,9 @@ func (m *lifecycleModel) stopRackProcess(machine *modelMachine, isKilled bool) (
 		m.checkRestoredPorts(machine)
 		// The store may lack an activation by RARP, which the guest's next frame repeats.
 		for _, port := range m.listMachinePorts(machine) {
-			if machine.mayHaveLostChanges && port == port.vm.current && !port.vm.isSilent {
+			if mayHaveLostChanges && port == port.vm.current && !port.vm.isSilent {
 				port.output = append(port.output, packet.AppendUDP(nil, &packet.UDP{SourceMAC: port.vm.MAC, DestinationMAC: m.neighbors[0].MAC}))
 			}
 		}
-		machine.mayHaveLostChanges = false
 	}
 }

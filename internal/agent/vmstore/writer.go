@@ -106,15 +106,16 @@ func extendFile(file *os.File, size int64) error {
 	return file.Sync()
 }
 
-// syncDirectory skips a directory that this user may not read.
+// syncDirectory skips a directory that this user may not read, or whose file system is read-only or has no sync.
 func syncDirectory(path string) error {
 	directory, err := os.Open(path)
-	if errors.Is(err, os.ErrPermission) {
-		return nil
-	} else if err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, unix.EROFS) || errors.Is(err, unix.EINVAL) {
+		return nil
+	}
+	return err
 }
 
 // writerProcess starts the child process on demand. The zero value has none.
