@@ -55,6 +55,35 @@ Several processes share a configuration directory, so it is named after `listen`
 So an upgraded fabric changes its `data_dir` once, and an edit of `listen` changes the default. Refusing both while VMs exist would block every upgrade. Instead the two old directories each hold a file that names the store, and a start moves it.
 A location file has its own path, so that a copied configuration directory does not take the original's store.
 
+## Cost at a start
+
+A lab's rack processes have no agent, so their start is unchanged. Outside a lab, with 200,000 VMs in `vms` on 4 cores of a busy machine, three alternating runs each, in seconds:
+
+| | first start | restart | exit | disk |
+|---|---|---|---|---|
+| 0.3 | 8.3, 8.8, 7.5 | 9.5, 10.0, 7.2 | 1.4 to 1.9 | 57 MB |
+| the store | 10.5, 10.9, 8.8 | 9.7, 10.6, 8.8 | 0.1 to 0.3 | 144 MB, with the reserve |
+
+Only the first start waits for a write. The peak memory is 640 to 730 MB for both. Three changes were made on the way:
+
+| change | gain |
+|---|---|
+| a restart encodes only the records that differ | 0.7 to 2.4 s above 0.3 before, 0.4 to 1.1 s after |
+| `fallocate` instead of writing zeros | the flush of 200,000 records takes 0.4 to 0.5 s instead of 0.9 to 1.9 s. A commit was expected to become slower, by the metadata of a first write, and did not |
+| one `PutAll` instead of a `Put` per VM | not measurable in this noise. 200,000 calls of `Put` took 0.7 to 1.1 s beside the writer |
+
+## The lifecycle model
+
+The model had a stand-in for the saved state, which could lose nothing. It now calls the real agent, whose goroutines run in a `testing/synctest` bubble, with the model as their event loop.
+The alternative, a rewrite of the agent as a state machine without goroutines, was not tried. A seed takes about 0.3 s instead of 0.16 s.
+
+The first 3,000 seeds had 4 failures:
+
+- **3 were a bug that the design of 0.3 had too.** A superseded port is activated, and its rack adopts the table's higher number afterwards. If that is not saved, the next process meets its own claim as a later stay, and a silent guest stays `superseded`.
+  No store can prevent that, because the number arrives after the call. A restored VM now recognizes a version of its own rack that has the time of its claim. Ignoring the time would let an old copy of a store revive a deleted VM.
+- 1 was the model's: an activation by RARP is also lost by a crash within the second after a disk fault, before the write is repeated. The guest's next frame restores it.
+
 ## Wrong guesses
 
+- No script was expected to depend on the state directory. Twelve deleted all of it to lose the reflectors' stores, and one then missed its VMs. No single directory survives that, a reboot, and yet not a redeployment, so they now delete only the reflectors' stores.
 - A commit of an unchanged value returned without a write. `unsaved_activation_fails_wait` showed an activation whose predicted record was unchanged, and whose real one was not: it succeeded on a read-only disk. Each commit now writes.

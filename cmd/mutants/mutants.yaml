@@ -132,6 +132,11 @@
   old: "return wrapSaveError(err)"
   new: "return wrapSaveError(nil)"
   test: internal/sim TestLifecycleModel
+- name: restored-vm-yields-to-its-own-claim
+  file: internal/rack/conflicts.go
+  old: " && entry.hasMadeClaim(winner)"
+  new: " && false"
+  test: internal/rack TestRestoredVMRecognizesItsUnsavedNumber
 - name: store-reads-staged-frame
   file: internal/agent/vmstore/format.go
   old: "len(second.payloads)+1:"
