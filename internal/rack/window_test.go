@@ -151,12 +151,17 @@ func TestRacksWithoutReturnsLeaveSlotsToAnother(t *testing.T) {
 	}
 }
 
+type saturatedHost struct{}
+
+func (saturatedHost) GetRunQueueDepth(fabric.Instant) int { return 100 }
+func (saturatedHost) HasUnreadInput() bool                { return false }
+
 // The fabric is one queue that returns capacity changes a second.
 func TestLimitFollowsTheCapacityOfTheFabric(t *testing.T) {
 	for _, capacity := range []int{20, 100, 500} {
 		w, now, interval := makeWindow(), racktest.Start, time.Second/time.Duration(capacity)
 		var queue []slot
-		for index := range 60 * capacity {
+		for index := range 100 * capacity {
 			w.push(now, 1, timer{slot: slot(index)})
 		}
 		for step := range 40 * capacity {
@@ -169,8 +174,35 @@ func TestLimitFollowsTheCapacityOfTheFabric(t *testing.T) {
 				t.Fatalf("at %d changes/s the fabric has a queue of %v, expected about %v", capacity, delay, targetReturnTime)
 			}
 			now = now.Add(interval)
-			w.recordReturn(now, queue[0])
+			w.recordReturn(now, queue[0], saturatedHost{})
 			queue = queue[1:]
 		}
+	}
+}
+
+func TestReturnedChangesAreRepeatedAtAConstantRate(t *testing.T) {
+	f := newFixture(t, nil)
+	f.addManagedVMs(testRack, 100, 0, 400)
+	f.RunFor(20 * time.Millisecond)
+	f.returnOutputs()
+	f.RunFor(5 * time.Second)
+	f.TakeOutputs()
+	f.RunFor(2 * time.Second)
+	if count, expected := len(listAnnounced(f.TakeOutputs())), int(2*time.Second/repeatInterval); count != expected {
+		t.Errorf("%d of 400 returned changes were repeated in 2 s, expected %d", count, expected)
+	}
+}
+
+func TestRejectedAnnouncementNeedsNoSlot(t *testing.T) {
+	f := newFixture(t, nil)
+	rejected := f.addManagedVMs(testRack, 100, 0, 1)[0]
+	f.RunFor(time.Millisecond)
+	sequence := f.TakeOutputs()[0].Announcements[0].Sequence
+	f.addManagedVMs(testRack, 100, 1, 2*maxWindowLimit)
+	f.RunFor(20 * time.Millisecond)
+	f.TakeOutputs()
+	f.deliverVerdict(rejected, sequence, sequence, false)
+	if f.RunFor(time.Millisecond); !slices.Contains(listAnnounced(f.TakeOutputs()), getKey(rejected)) {
+		t.Errorf("the correction of %v waits behind the backlog", rejected.MAC)
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"bilvane.example/evpn/internal/packet"
 )
 
-// maxRetryDoublings caps the backoff of a notice at 3.2 s, within the 5 s in which the fabric converges after a fault.
-const maxRetryDoublings = 2
+// maxNoticeDelay caps the backoff of a notice, within the 5 s in which the fabric converges after a fault.
+const maxNoticeDelay = 3200 * time.Millisecond
 
 // notice is a task's statement to the rack of where the table has its VM. The zero value has not been sent.
 type notice struct {
@@ -31,8 +31,8 @@ func (n *notice) recordAnswer(requestedAt fabric.Instant) {
 	n.isAnswered = n.isAnswered || n.firstSentAt != 0 && requestedAt >= n.firstSentAt
 }
 
-// takeRetryDelay returns the wait for the answer to the next retry.
-func (n *notice) takeRetryDelay() time.Duration {
+// takeRetryDelay returns the wait for the answer to the next retry, which doubles from firstDelay.
+func (n *notice) takeRetryDelay(firstDelay time.Duration) time.Duration {
 	n.retryCount++
-	return maxProbeTimeout << min(n.retryCount-1, maxRetryDoublings)
+	return min(firstDelay<<min(n.retryCount-1, 8), maxNoticeDelay)
 }
