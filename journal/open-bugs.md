@@ -14,7 +14,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | One reflector acknowledges alone and loses its disk | `known/one_lost_disk_withholds_only_copy` | the deleted address: only read |
 | A restarted switch takes an older location | `source-skipped-during-own-isolation` | |
 | Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
-| Every node restarts with a wrong wall clock | `time-jumps-back-after-holdover` | |
+| Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | A restored VM becomes a duplicate | `known/restored_vm_overrides_move_before_collection` | |
 | A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | |
@@ -70,7 +70,6 @@ The README has each but the design limits of the last five rows.
 | bug | test, or why there is none |
 |---|---|
 | [A switch keeps a deleted address after the loss of every disk](bugs/k12-deleted-address-stays-without-reflector.md) | `known/lost_disks_keep_deleted_address_on_switch` |
-| [A removed link stays a next hop](bugs/removed-link-stays-after-reflector-restart.md) | `durability/unconfigured_link_stays_next_hop` |
 | Collection waits an hour for a dead switch, [in a new fabric](bugs/late-reflector-leaves-fabric-unverified.md) or [after an outage](bugs/reflector-outage-suspends-aging.md) | `known/early_reflector_restart_stops_collection`, for the first |
 | A silent further MAC stays in its old rack if it [ignores every probe](address-probe.md#what-remains) | a design limit |
 | [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | only read |

@@ -159,3 +159,17 @@ func TestUnsampledClockWaitsOutAStepBack(t *testing.T) {
 		t.Errorf("after a sample the wait has risen by %v, expected 0", passedAt.Sub(expectedPassedAt))
 	}
 }
+
+func TestOldHoldoverLimitsTheWallClock(t *testing.T) {
+	const age = 20_000 * time.Second
+	var holdover Holdover
+	if estimate := holdover.Estimate(start.Add(age), trueTime); estimate != 0 {
+		t.Errorf("the estimate without a held time is %d, expected 0", estimate)
+	}
+	holdover.Add(start, trueTime)
+	for wallError, expected := range map[time.Duration]time.Duration{-time.Hour: -time.Second, time.Millisecond: time.Millisecond, time.Hour: time.Second} {
+		if actual := time.Duration(holdover.Estimate(start.Add(age), trueTime.Add(age+wallError)) - trueTime.Add(age)); actual != expected {
+			t.Errorf("with a wall clock that is off by %v the estimate is off by %v, expected %v", wallError, actual, expected)
+		}
+	}
+}

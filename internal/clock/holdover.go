@@ -34,3 +34,12 @@ func (h *Holdover) Read(now fabric.Instant) fabric.Timestamp {
 	}
 	return h.time.Add(age - age/driftDivisor)
 }
+
+// Estimate is Read, also beyond maxHoldoverAge. It then returns wallClock, limited to the times that the drift permits.
+func (h *Holdover) Estimate(now fabric.Instant, wallClock fabric.Timestamp) fabric.Timestamp {
+	age := now.Sub(h.addedAt)
+	if h.time == 0 || age <= maxHoldoverAge {
+		return h.Read(now)
+	}
+	return min(max(wallClock, h.time.Add(age-age/driftDivisor)), h.time.Add(age+age/driftDivisor))
+}

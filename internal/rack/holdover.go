@@ -12,7 +12,8 @@ func (host *Host) handleHoldover(now fabric.Instant, rack *rack, source *link, s
 		rack.holdover.Add(now, sentTime)
 		return
 	}
-	host.sendPacket(source, &packet.Packet{Kind: packet.KindHoldover, Rack: rack.id, ReceivedAt: rack.holdover.Read(now)})
+	held := rack.holdover.Estimate(now, fabric.Timestamp(host.readWallClock(now)))
+	host.sendPacket(source, &packet.Packet{Kind: packet.KindHoldover, Rack: rack.id, ReceivedAt: held})
 }
 
 // token is the best lower bound of a switch's monotonic clock that its path requests have given.

@@ -130,6 +130,9 @@ const (
 	ResumeRequest
 	// Resumed ends the suspension of the session. What precedes it in the stream is current.
 	Resumed
+	// AttachmentsSent ends a serving reflector's answer to a switch. That begins with an AttachmentRequest whose digests are
+	// the difference of both ends', and has every record of the groups in which that is nonzero.
+	AttachmentsSent
 	signalKindLimit
 )
 

@@ -16,8 +16,11 @@ Waiting for a rack before the first number was not built: an empty disk looks li
 
 Cost: racks that reach more than half of a reflector's switches with a working link can now advance fabric time at any moment, and not only at a total restart. A link with carrier whose rack has never answered carries one more datagram per BFD interval. No message is new, and 0e3c786 ignores the report.
 
-Still open: if the racks have restarted too, or were without a link for 15 minutes, no node has the time. An old disk that returns later then has the higher numbers until its VMs are claimed again.
+If the racks have restarted too, [no node has the time](../indistinguishable-histories.md).
 
 Tests: `journal/open/attachment-after-time-jumps-back.yaml` (from 10 of 30 timing streams to 0), `old-disk-after-time-jumps-back.yaml` (from 6 with `lost_addresses` and 7 with `stale_overrides` to 0), `TestRunningClockStepsOnlyToTheTimeOfMostSwitches`.
 
-The expected failure `journal/open/time-jumps-back-after-holdover.yaml` shows what remains: 93 to 110 `stale_overrides` in each of 30 timing streams.
+## Racks without a link for over 15 minutes
+
+A rack dropped its time then, because the drift exceeds the error of a wall clock. `time-jumps-back-after-holdover.yaml` had 93 to 110 `stale_overrides` in each of 30 timing streams.
+The rack now answers with its wall clock, limited to the interval that the drift permits, and none of 30 fails. The lower bound alone would be 4 s behind after a day, which is worse than a right wall clock.

@@ -23,6 +23,15 @@ Found by an independent tester (a model). `test/bugs/durability/removed-link-sta
 A reflector that has no record of a configured link, whose switch is ready without that rack, writes its removal under fabric time. If the switch has removed a
 [placeholder](forgotten-sibling-times-out-live-rack.md), the reflector raises that removal to fabric time, so that it supersedes what other switches hold.
 
-Not repaired: a link that has also left every reflector's configuration before their joint restart. Only the other switches know of it then, until they restart.
+## A link that has also left every configuration
 
-The expected failure `test/bugs/durability/unconfigured_link_stays_next_hop.py` shows what remains.
+Only the other switches know it then (`durability/unconfigured_link_stays_next_hop.py`).
+
+| option | verdict |
+|---|---|
+| Store the attachments | A commit per flap of a link, and an empty or old disk has the same gap |
+| Switches upload the links that a reflector lacks | One switch could then write records of any rack |
+| **A switch forgets a link that a serving reflector lacks, although it hears that link's switch** | Chosen. A switch is heard only after it has sent its links. It writes nothing, and any later record restores the link |
+
+The first attempt compared the reflector's digests with the switch's present ones. Those had changed since its request, through its other feed, so it waited for groups that the reflector
+had not sent, and forgot working links in 6 of 276 saved scenarios. The reflector now names the groups.

@@ -68,7 +68,7 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 
 // applyRemoval takes the link of record out of its rack, so that no other code has to skip it.
 func (s *Selector) applyRemoval(now fabric.Instant, record *fabric.Attachment) {
-	t, key := &s.topology, attachmentKey{record.Rack, record.Switch}
+	t, key := &s.topology, LinkID{record.Rack, record.Switch}
 	rack, previous := t.getOrCreateRack(record.Rack), t.removed[key]
 	index := slices.IndexFunc(rack.members, func(m member) bool { return m.id == record.Switch })
 	if index >= 0 {
@@ -78,23 +78,26 @@ func (s *Selector) applyRemoval(now fabric.Instant, record *fabric.Attachment) {
 		return
 	}
 	if t.removed == nil {
-		t.removed = map[attachmentKey]fabric.Sequence{}
+		t.removed = map[LinkID]fabric.Sequence{}
 	}
 	t.removed[key] = record.Sequence
 	t.digest.Replace(record.Rack, record.Switch, previous, record.Sequence)
-	if index < 0 {
-		return
+	if index >= 0 {
+		s.deleteMember(now, rack, index)
 	}
+}
+
+func (s *Selector) deleteMember(now fabric.Instant, rack *Rack, index int) {
 	m := &rack.members[index]
 	m.state, m.remote.racks = fabric.LinkDown, slices.DeleteFunc(m.remote.racks, func(other *Rack) bool { return other == rack })
 	s.updateNextHops(now, rack)
 	rack.members = slices.Delete(rack.members, index, index+1)
-	t.updateExpiry(rack)
+	s.topology.updateExpiry(rack)
 }
 
 // forgetRemoval reports whether record, of a link that is no member of its rack, supersedes any removal of that link.
 func (t *topology) forgetRemoval(record *fabric.Attachment) bool {
-	key := attachmentKey{record.Rack, record.Switch}
+	key := LinkID{record.Rack, record.Switch}
 	sequence, isRemoved := t.removed[key]
 	if isRemoved && record.Sequence <= sequence {
 		return false
@@ -106,7 +109,7 @@ func (t *topology) forgetRemoval(record *fabric.Attachment) bool {
 
 // MakeRemoval returns the record that removes the link of stale, above every version that this switch knows.
 func (s *Selector) MakeRemoval(stale fabric.Attachment) fabric.Attachment {
-	stale.Sequence = max(stale.Sequence+1, s.topology.removed[attachmentKey{stale.Rack, stale.Switch}])
+	stale.Sequence = max(stale.Sequence+1, s.topology.removed[LinkID{stale.Rack, stale.Switch}])
 	stale.State, stale.IsRemoved = fabric.LinkDown, true
 	return stale
 }

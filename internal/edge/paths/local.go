@@ -9,7 +9,7 @@ import (
 
 // GetFirstSequence returns the version of the first record of a new link to rack, which follows any removal of an earlier one.
 func (s *Selector) GetFirstSequence(rack fabric.RackID) fabric.Sequence {
-	if sequence, isRemoved := s.topology.removed[attachmentKey{rack, s.Config.RouterID}]; isRemoved {
+	if sequence, isRemoved := s.topology.removed[LinkID{rack, s.Config.RouterID}]; isRemoved {
 		return sequence + 1
 	}
 	return 0

@@ -25,15 +25,10 @@ type topology struct {
 	returns []heldReturn
 	digest  fabric.AttachmentDigests
 	// removed holds the version of each link whose latest record is a removal.
-	removed map[attachmentKey]fabric.Sequence
+	removed map[LinkID]fabric.Sequence
 	// expiryVersion rises at each change of expired.
 	expired       fabric.ExpiredRacks
 	expiryVersion uint32
-}
-
-type attachmentKey struct {
-	rack     fabric.RackID
-	switchID fabric.RouterID
 }
 
 // Rack is one Ethernet segment. Other packages only read its fields.

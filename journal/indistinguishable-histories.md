@@ -1,0 +1,53 @@
+# Cases that were given up
+
+Each entry has two histories in which every reachable node has the same inputs, and the promises demand different outputs, or else the attempt that failed.
+They stay expected failures, and the checker counts them. [unavoidable-violations.md](unavoidable-violations.md) has the earlier ones.
+
+## Old disks serve a deleted address
+
+`known/old_disks_serve_deleted_address.py`. Every reflector restarts from a disk that precedes a deletion. The rack's switch, and each switch that saw the deletion, is cut off.
+
+In history A those disks are current: the reflectors stopped when they were written, the VM lives, and the same switches are cut off. In history B the fabric ran on, deleted the VM, and the disks were rolled back.
+The disks, the clocks and every packet are equal. Promise 4 requires the address in A, and promise 3 forbids it in B. A node that waits for the rack is wrong in neither, but then one dead switch stops
+a tenant segment for good after any power loss. The stale answer costs frames to a rack that drops them, until any informed node connects.
+
+## A join ends before a new route arrives
+
+`join-precedes-own-deletion.yaml`, 16 of 30 timing streams, and `dense` seed 110005236. Every disk is old, and a switch joins while the racks announce their VMs again.
+The answer leaves a reflector with 88 ms of delay just before the new routes are accepted, and they reach the switch 1 ms after it.
+
+Take history B, in which no rack has anything newer. The switch's inputs are equal until the answer, and it must complete its join there. Another exchange only moves the gap behind that exchange.
+
+The scenario's name suggests a partial fix: wait for the switch's own routes. It was not built, because 3 of the 5 wrong answers of stream 1 are routes of other switches.
+
+## A slow link against a one-way failure
+
+`one-way-link-behind-long-outbound-delay.yaml`, 9 of 30 streams. A cut-off switch's datagrams take 547 ms to its rack, which reports for over 1 s that it hears nothing. The switch then drops a frame that the link would deliver.
+
+In history B the link is a blackhole in that direction, and the switch has a slow path to a reflector whose first reply is still on its way. The inputs are equal. Promise 5 forbids the drop in A,
+and promise 2 the send in B. A higher count of reports only needs a longer delay.
+
+| attempt | this scenario, wrong | `dial-behind-ended-delay`, late |
+|---|---|---|
+| none | 9 of 30 | 0 |
+| always send on a link with carrier | 0 | 23 of 30 |
+| do so only with a frame that was redirected already | 0 | 23 of 30 |
+
+Neither was kept, since each fails a saved scenario. The delay here is beyond the longest supported round trip, 450 ms, and that of the other scenario is at it.
+
+## Every node has lost fabric time
+
+If the rack processes restart too, every wall clock is an hour behind, and the disks in reach are old, then the nodes are in a state that was right an hour ago. They must number new claims in it.
+An absent reflector's records from the last hour then outrank those. Racks that kept running [now supply the time](bugs/k03-fabric-time-jumps-back.md), however long they had no link.
+
+## The start lag accumulates
+
+`history/start-lag-accumulates-and-delays-moves.py`: a move takes 1.01 s after two restarts of a reflector at 280 ms of round trip, while the other one is absent.
+
+The attempt left the switches' earlier lag out of a starting reflector's bound, and the script passed. But each start takes a lower bound of fabric time, so the sum is a real error.
+With four restarts behind 120 ms of one-way delay, in a partition with racing moves between the sites, 60 of 60 seeds then had `stale_overrides`, against none.
+
+## Not resolved: a late join in `deletion-with-revision-1.yaml`
+
+The wrong answer that named the scenario is fixed. In 2 of 100 streams, and none of the first 30, a restarted switch's join takes over 1 s. In stream 44 two reflectors restart from old disks during it,
+while a switch has been cut off for 3 s, and they recover 0.5 s after the deadline. Why the switch's serving reflector does not cover them was not traced, and no fix was tried.
