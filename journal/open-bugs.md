@@ -51,7 +51,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | FRR keeps an earlier location | `connectors/frr_keeps_forwarding_entry_of_earlier_stay` | |
 | GoBGP crashes | `connectors/default_constraint_crashes_gobgp` | |
 | FRR resets on a PMSI attribute | `connectors/pmsi_attribute_resets_frr_session` | |
-| A first move ties | `connectors/first_move_without_mobility_is_ignored`, with a scripted speaker | between two third parties: only read |
+| A first move between two third parties | | a design limit: nothing can probe their hosts |
 | A lagging gateway | `connectors/long_session_delay_reverts_move` | slow corrections: a design limit |
 
 ## VMs, upgrades, operations and security

@@ -142,7 +142,6 @@ func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, update *rib.PathCh
 			return fmt.Errorf("%v is not the address of a host", key.MAC)
 		}
 		added.mobility = fabric.ConvertMobility(update.ExtendedCommunities.GetMobility())
-		_, added.isMove = update.ExtendedCommunities.Find(bgp.KindMobility)
 		if route.IP.Is4() && fabric.IP(route.IP.As16()).IsUnicast() {
 			// With any other IP the route still locates its MAC.
 			added.ip = route.IP

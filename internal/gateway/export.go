@@ -300,10 +300,10 @@ func (g *Gateway) rescanSegment(vni fabric.VNI) {
 // isOutranked reports whether a third-party path replaces record, which is in one of the fabric's own
 // racks (RFC 7432 section 15). A rack without a usable switch always loses, because a third-party switch
 // may have ignored its routes. A record that has never moved is exported without MAC Mobility, and loses to any live
-// move, because GoBGP gives that move the number 0.
+// route, because GoBGP gives a first move the number 0 or none. Its rack then probes the VM, and reclaims it with the number 1.
 func (g *Gateway) isOutranked(record *fabric.Address, rival *path) bool {
 	rack := exportedRack{id: record.Rack}
 	rack.nextHops, _, _ = g.classifyAttachments(record.Rack)
-	return len(rack.nextHops) == 0 || record.Mobility == 0 && rival.isMove && !rival.isExpired() ||
+	return len(rack.nextHops) == 0 || record.Mobility == 0 && !rival.isExpired() ||
 		cmp.Or(cmp.Compare(rival.getMobility(), record.GetMobilityAt(record.Rack)), cmp.Compare(rack.selectNextHop(record.VNI), rival.vtep.Address)) > 0
 }

@@ -73,19 +73,18 @@ func TestThirdPartyRouteAgainstOwnRack(t *testing.T) {
 }
 
 func TestFirstMoveWithNumberZeroTakesAddressOnce(t *testing.T) {
-	f := newConnectedFixture(t, 2)
-	f.claimAddress(testKey, 1, 1)
-	move := newMACRoute(highVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0))
-	f.advertiseRoutes(newRoute(highVTEP, move.Route, testKey.VNI))
-	f.runFor(time.Minute)
-	f.expectLocation(t, 1)
-	f.advertiseRoutes(move)
-	f.expectLocation(t, highRack)
-	// The VM answers the probe of its rack.
-	f.claimAddress(testKey, 1, 1)
-	f.advertiseRoutes(move)
-	f.runFor(time.Minute)
-	f.expectLocation(t, 1)
+	withNumber := newMACRoute(highVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0))
+	for _, move := range []testRoute{withNumber, newRoute(highVTEP, withNumber.Route, testKey.VNI)} {
+		f := newConnectedFixture(t, 2)
+		f.claimAddress(testKey, 1, 1)
+		f.advertiseRoutes(move)
+		f.expectLocation(t, highRack)
+		// The VM answers the probe of its rack.
+		f.claimAddress(testKey, 1, 1)
+		f.advertiseRoutes(move)
+		f.runFor(time.Minute)
+		f.expectLocation(t, 1)
+	}
 }
 
 func TestLaggingGatewayUndoesNothing(t *testing.T) {

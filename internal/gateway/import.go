@@ -52,8 +52,6 @@ type path struct {
 	ip   netip.Addr
 	// mobility is a value of fabric.Address.Mobility.
 	mobility uint32
-	// isMove means that the route has a MAC Mobility community, which a first advertisement lacks (RFC 7432 section 15).
-	isMove bool
 	// receivedAt and isStale are those of rib.PathChange.
 	receivedAt fabric.Instant
 	isStale    bool

@@ -23,4 +23,13 @@ A tie between two third parties still goes to the lower next hop, because nothin
 
 Go test: `TestFirstMoveWithNumberZeroTakesAddressOnce`.
 
-The expected failure `test/bugs/connectors/first_move_without_mobility_is_ignored.py` shows what remains.
+## A first move without the community
+
+GoBGP sends no MAC Mobility community if it has not had our route, and that move tied too (`test/bugs/connectors/first_move_without_mobility_is_ignored.py`). No route tells it from a duplicate MAC; only the VM can.
+
+| option | result |
+|---|---|
+| ask the old rack first, and follow the route if the VM is silent | needs a new request and reply between a gateway and switches that have no session with it, and a timer for "silent" |
+| let any live route take a record that has never moved, and rely on the probe and reclaim that follow every move | chosen. It deletes `isMove`. In 6 trials with a live duplicate and a datagram every 5 ms, 5 lost none and 1 lost one |
+
+So a duplicate now costs a live VM one round trip of its probe, once, whatever the VTEP's address is. Before, it did so only for a lower address. `duplicate_route_leaves_live_vm_its_address.py` bounds that cost.
