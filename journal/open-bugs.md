@@ -9,15 +9,10 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 |---|---|---|
 | A restarted node skips the far side of a partition | `join-waits-for-second-recovery` | |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion` | restarted racks, and a rack without a link: only read |
-| Empty reflectors have served without some switches | `new-history-hides-copy-of-detached-rack`, `new-history-hides-copy-of-returning-switch` | |
-| A switch of a new fabric has never run | `known/early_reflector_restart_stops_collection` | |
-| One reflector acknowledges alone and loses its disk | `known/one_lost_disk_withholds_only_copy` | the deleted address: only read |
 | A restarted switch takes an older location | `source-skipped-during-own-isolation` | |
 | Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
-| A restored VM becomes a duplicate | `known/restored_vm_overrides_move_before_collection` | |
-| A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | |
 | A silent move of a declared IP | none | a [design limit](silent-ip-moves.md#the-first-answer) |
 | 1 in 1,400 dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
@@ -26,7 +21,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| Every reflector has lost its table | `known/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector`; with old disks `discard-taken-for-isolated-withdrawal`, `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables`, `recovery-waits-for-rack-without-link` | |
+| Every reflector has lost its table | `known/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
 
 ## A deadline can be missed
@@ -69,8 +64,7 @@ The README has each but the design limits of the last five rows.
 
 | bug | test, or why there is none |
 |---|---|
-| [A switch keeps a deleted address after the loss of every disk](bugs/k12-deleted-address-stays-without-reflector.md) | `known/lost_disks_keep_deleted_address_on_switch` |
-| Collection waits an hour for a dead switch, [in a new fabric](bugs/late-reflector-leaves-fabric-unverified.md) or [after an outage](bugs/reflector-outage-suspends-aging.md) | `known/early_reflector_restart_stops_collection`, for the first |
+| Collection waits an hour for a dead switch [after an outage](bugs/reflector-outage-suspends-aging.md) | a design limit: only that switch may know the floor |
 | A silent further MAC stays in its old rack if it [ignores every probe](address-probe.md#what-remains) | a design limit |
 | [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | only read |
 | [A late echo makes a resumed switch apply a withdrawal](lease-interruptions.md) (K16) | no scenario was saved |

@@ -114,7 +114,7 @@
   scenario: internal/sim/testdata/power-loss.yaml
 - name: reflector-serves-without-catching-up
   file: internal/reflector/recovery.go
-  old: "if !v.isServing && r.server.Tracker.HasRecovered() {"
+  old: "if !v.isServing && r.server.IsWhole() {"
   new: "if !v.isServing {"
   violation: lost_addresses
   scenario: internal/sim/testdata/empty-restart-under-loss.yaml
@@ -266,13 +266,13 @@
   explore: TestSmall/collection
 - name: switch-behind-the-floor-supplies-records
   file: internal/replica/client_copies.go
-  old: "source.withheldBelow, source.isPartial = c.floor, true"
+  old: "source.suspectBelow, source.origin, source.isPartial = c.floor, imported.getOrigin(), true"
   new: "source.isPartial = true"
   explore: TestSmall/collection
 - name: switch-behind-the-floor-does-not-sweep
   file: internal/replica/client_staging.go
-  old: "c.sweep(now, imported, &st.table)"
-  new: ""
+  old: "!imported.isComplete || !c.reportLacking(now, imported, choice.preferred) {"
+  new: "true {"
   explore: TestSmall/collection
 - name: scope-awaits-no-reflector
   file: internal/readiness/scope.go

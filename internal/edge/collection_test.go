@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -32,30 +33,64 @@ func TestStreamBehindTheFloorDoesNotRestoreCollectedAddress(t *testing.T) {
 	}
 }
 
-// A reflector with an old disk discards its old records at the floor. The one that it has skipped may have the live ones.
-func TestSweepWaitsForTheReflectorThatADiscardedTableLacks(t *testing.T) {
-	for name, step := range map[string]struct {
-		verifiedAfterFloor time.Duration
-		isKept             bool
-	}{"discarded table": {0, true}, "current table": {time.Minute, false}} {
-		f := newConvergedFixture(t)
-		floor := f.edge.device.Clock.Read(f.Now)
-		f.send(&wire.Readiness{IsComplete: true, Unreached: []fabric.RouterID{standbyPeer.RouterID}}, &wire.Progress{VerifiedAt: floor.Add(step.verifiedAfterFloor), Floor: floor})
-		f.RunFor(5 * time.Second)
-		if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown != step.isKept {
-			t.Errorf("%s: the address is known: %t, expected %t", name, isKnown, step.isKept)
-		}
-		f.send(&wire.Readiness{IsComplete: true})
-		f.RunFor(5 * time.Second)
-		if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown {
-			t.Errorf("%s: the address stays although no reflector has it", name)
+// No absence removes a record, whatever the reflector has verified and however long the switch waits.
+func TestSweepRemovesOnlyWhatAReflectorDenies(t *testing.T) {
+	f := newConvergedFixture(t)
+	suspects := f.serveBehindFloor(localAddress)
+	f.RunFor(time.Minute)
+	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); !isKnown || len(*suspects) < 2 || slices.ContainsFunc(*suspects, func(record fabric.Address) bool { return record != remoteAddress }) {
+		t.Errorf("the address is known: %t, and the suspects are %+v; expected repeats of %+v", isKnown, *suspects, remoteAddress)
+	}
+	earlier := remoteAddress
+	earlier.Sequence--
+	for _, denied := range []fabric.Address{earlier, remoteAddress} {
+		f.send(newDenial(denied, localAddress))
+		_, isKnown := f.edge.GetAddress(remoteAddress.Key)
+		if _, isLocalKnown := f.edge.GetAddress(localAddress.Key); isKnown != (denied == earlier) || !isLocalKnown {
+			t.Errorf("after the denial of %+v the address is known: %t, and the one that the copy has: %t", denied, isKnown, isLocalKnown)
 		}
 	}
 }
 
-// serveBehindFloor makes the switch miss a collection, and answers its requests with current.
-func (f *fixture) serveBehindFloor(current ...fabric.Address) {
+func newDenial(records ...fabric.Address) *wire.Denial {
+	return &wire.Denial{Records: wire.Records{Addresses: records}}
+}
+
+func TestInquiryIsDeniedOnlyByATableThatHasHadTheRecord(t *testing.T) {
+	absent := remoteAddress
+	absent.MAC += 8
+	for name, step := range map[string]struct {
+		record   fabric.Address
+		gaps     fabric.Gaps
+		isDenied bool
+	}{"absent": {absent, "", true}, "present": {remoteAddress, "", false}, "in a gap": {absent, fabric.Gaps("").Add(fabric.Span{End: math.MaxInt64}), false}} {
+		f, isDenied := newConvergedFixture(t), false
+		f.reflector.OnMessage = func(message wire.Message) {
+			_, isDenial := message.(*wire.Denial)
+			isDenied = isDenied || isDenial
+		}
+		f.send(&wire.Gaps{Gaps: step.gaps}, &wire.Progress{VerifiedAt: f.edge.device.Clock.Read(f.Now)})
+		if f.send(&wire.Suspects{Records: wire.Records{Addresses: []fabric.Address{step.record}}}); isDenied != step.isDenied {
+			t.Errorf("%s: the suspect is denied: %t, expected %t", name, isDenied, step.isDenied)
+		}
+	}
+}
+
+func TestInquiryProbesAVMOfTheOwnRack(t *testing.T) {
+	f := newConvergedFixture(t)
+	probeCount := f.edge.device.Counters.Probes
+	if f.send(&wire.Suspects{Records: wire.Records{Addresses: []fabric.Address{localAddress}}}); f.edge.device.Counters.Probes == probeCount {
+		t.Error("the switch has sent no probe")
+	}
+}
+
+// serveBehindFloor makes the switch miss a collection, and answers its requests with current. The result collects its suspects.
+func (f *fixture) serveBehindFloor(current ...fabric.Address) *[]fabric.Address {
+	var suspects []fabric.Address
 	f.reflector.OnMessage = func(message wire.Message) {
+		if report, isReport := message.(*wire.Suspects); isReport {
+			suspects = append(suspects, report.Addresses...)
+		}
 		if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
 			f.reflector.Send(&wire.Addresses{IsBulk: true, Records: slices.Clone(current)})
 			f.reflector.Send(newAnswerEnd(request.Subscriptions[0].VNI))
@@ -64,19 +99,19 @@ func (f *fixture) serveBehindFloor(current ...fabric.Address) {
 	floor := f.edge.device.Clock.Read(f.Now).Add(time.Minute)
 	f.send(&wire.Progress{VerifiedAt: floor.Add(time.Minute), Floor: floor})
 	f.RunFor(5 * time.Second)
+	return &suspects
 }
 
-// A reflector that has lost an address counts its mobility from zero.
 func TestSweepKeepsTheLocationOfARecordWithALowerMobility(t *testing.T) {
 	moved := localAddress
 	moved.Mobility = 3
 	f := newFixture(t, &wire.Addresses{Records: []fabric.Address{moved}})
-	probeCount := f.edge.device.Counters.Probes
 	removals := &removalCounter{Observer: f.edge.device.Observer}
 	f.edge.device.Observer = removals
 	f.serveBehindFloor(localAddress)
-	if info, _ := f.edge.GetAddress(localAddress.Key); info.Address != localAddress || removals.count != 0 || f.edge.device.Counters.Probes == probeCount {
-		t.Errorf("the switch has %+v after %d removals, expected %+v after a probe and no removal", info.Address, removals.count, localAddress)
+	f.send(newDenial(moved))
+	if info, _ := f.edge.GetAddress(localAddress.Key); info.Address != localAddress || removals.count != 0 {
+		t.Errorf("the switch has %+v after %d removals, expected %+v and no removal", info.Address, removals.count, localAddress)
 	}
 }
 
@@ -137,23 +172,6 @@ func TestStartingSwitchAdvertisesItsRackBeforeItAnswersAMarkerThatNeedsRoutes(t 
 	}
 }
 
-// The switches of the address's rack may be among those that the reflector has not heard.
-func TestSweepWaitsForTheSwitchesAfterALossOfHistory(t *testing.T) {
-	f, status := newConvergedFixture(t), newServingStatus(reflectorPeer)
-	floor := f.edge.device.Clock.Read(f.Now)
-	status.HistoryLostAt = floor
-	f.send(status, &wire.Progress{VerifiedAt: floor, Floor: floor})
-	f.RunFor(5 * time.Second)
-	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); !isKnown {
-		t.Error("the address was swept although a switch is unheard")
-	}
-	f.send(newServingStatus(reflectorPeer))
-	f.RunFor(5 * time.Second)
-	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown {
-		t.Error("the address stays although every switch has been heard")
-	}
-}
-
 func TestUnacknowledgedRouteIsNotResentBehindTheFloor(t *testing.T) {
 	f := newConvergedFixture(t)
 	f.announceVM()
@@ -177,26 +195,9 @@ func TestSweepDoesNotStepBackToAnEarlierClaim(t *testing.T) {
 	if info, _ := f.edge.GetAddress(later.Key); info.Location() != later.Rack {
 		t.Errorf("the address is in rack %d, expected %d", info.Location(), later.Rack)
 	}
-	timeout := remoteAddress
-	timeout.Withdraw(f.edge.device.Clock.Read(f.Now).Add(time.Hour), true)
-	f.send(&wire.Addresses{Records: []fabric.Address{timeout}})
-	f.RunFor(5 * time.Second)
-	if info, _ := f.edge.GetAddress(later.Key); info.Location() != fabric.NoRack {
-		t.Errorf("the address is in rack %d after the earlier claim has timed out", info.Location())
-	}
-}
-
-// serveBehindFloor states a verified time of 2 minutes from now.
-func TestSweepKeepsRecordsFromBeforeANewHistory(t *testing.T) {
-	for lostAfter, isKept := range map[time.Duration]bool{90 * time.Second: true, time.Hour: false} {
-		f := newConvergedFixture(t)
-		status := newServingStatus()
-		status.HistoryLostAt = f.edge.device.Clock.Read(f.Now).Add(lostAfter)
-		f.send(status)
-		f.serveBehindFloor(localAddress)
-		if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown != isKept {
-			t.Errorf("with HistoryLostAt in %v the address is known: %t, expected %t", lostAfter, isKnown, isKept)
-		}
+	f.send(newDenial(later))
+	if info, _ := f.edge.GetAddress(later.Key); info.Location() != remoteAddress.Rack {
+		t.Errorf("the address is in rack %d after the denial of the later claim, expected %d", info.Location(), remoteAddress.Rack)
 	}
 }
 
@@ -220,15 +221,5 @@ func TestDeletionOfACollectedAddressIsAcceptedWithoutARoute(t *testing.T) {
 		if sent := f.listSentPackets(packet.KindVerdicts)[verdictCount:]; !step.isAdvertised && (len(sent) != 1 || !sent[0].Verdicts[0].IsAccepted) {
 			t.Errorf("%s: the verdicts are %+v, expected one acceptance", name, sent)
 		}
-	}
-}
-
-func TestHistoryLostBeforeTheFirstJoinPostponesNoSweep(t *testing.T) {
-	f, status := newConvergedFixture(t), newServingStatus()
-	status.HistoryLostAt = f.edge.device.Clock.Read(f.Now).Add(-time.Minute)
-	f.send(status)
-	f.serveBehindFloor(localAddress)
-	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown {
-		t.Error("the address stays, although the reflector has sent it after the loss of its history")
 	}
 }

@@ -123,6 +123,7 @@ func (c *processCache) startProcess(self nodeIndex, start input) *process {
 	const unlimitedRate = 2 * int(time.Second)
 	parameters := &p.parameters
 	parameters.CreationRate, parameters.RackCreationRate, parameters.CopyRate = unlimitedRate, unlimitedRate, unlimitedRate
+	parameters.BarrierInterval, parameters.ReplicaTimeout = 0, 100*tickDuration
 	if c.configuration.AreCreationsUnlogged {
 		parameters.CreationRate, parameters.RackCreationRate, parameters.CopyRate, parameters.CreationBurstTime = 1, 1, 1, 0
 	}

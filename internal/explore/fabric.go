@@ -312,7 +312,7 @@ func (f *Fabric) recordDisks(s *State) {
 		return
 	}
 	for node := range S1 {
-		current := f.getView(s, node).table
+		current := f.getView(s, node).stored
 		// A stopped reflector has the empty disk, with which each history starts.
 		for _, id := range [...]uint32{0, f.cache.disks.intern(current, current)} {
 			if history := &s.diskHistories[node]; !slices.Contains(f.cache.lists.lists[*history], id) {

@@ -16,6 +16,12 @@ import (
 // buffers, caches and rate limits. The hosts mark theirs with the tag `explore:"-"`.
 var ignoredFields = map[string][]string{
 	"Server":          {"Counters", "chunk", "output", "receipts", "sortedVNIs"},
+	"ServerConfig":    {"Observer"},
+	"suspects":        {"reviewedAt"},
+	"suspicion":       {"askedAt"},
+	"Barriers":        {"config", "nextGroupAt"},
+	"group":           {"askedAt", "attemptCount"},
+	"BarrierState":    {"confirmedAt"},
 	"absence":         {"timing"},
 	"marker":          {"acknowledgedAt"},
 	"round":           {"openedAt"},
@@ -81,6 +87,9 @@ func (h *hasher) addValue(value reflect.Value) {
 	switch kind := value.Kind(); {
 	case kind == reflect.Bool:
 		h.addBool(value.Bool())
+	case kind == reflect.String:
+		h.addInteger(uint64(value.Len()))
+		h.buffer = append(h.buffer, value.String()...)
 	case value.CanUint():
 		h.addInteger(value.Uint())
 	case kind == reflect.Int64 && value.Type() == instantType:

@@ -39,8 +39,11 @@ func (h *reflectorHost) answerLargeSegment() (hasAnswered bool) {
 	return hasAnswered
 }
 
-// Send keeps the requests for largeVNI from the peer.
-func (s reflectorSession) Send(message wire.Message) {
+// Send keeps the requests for largeVNI from the peer, and records each acknowledgement to a switch.
+func (s *reflectorSession) Send(message wire.Message) {
+	if answer, isAnswer := message.(*wire.BarrierAck); isAnswer && !answer.IsRefused && !s.peer.isReflector() {
+		s.host.effects.acknowledged = max(s.host.effects.acknowledged, version(answer.ID))
+	}
 	if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
 		remaining := slices.DeleteFunc(slices.Clone(request.Subscriptions), func(subscription wire.Subscription) bool { return subscription.VNI == largeVNI })
 		if len(remaining) < len(request.Subscriptions) {

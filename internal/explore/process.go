@@ -90,8 +90,9 @@ type disk struct {
 // view is what the scheduler and the oracle may know of a process.
 type view struct {
 	sessions [nodeCount]sessionState
-	// table is a reflector's disk. Of a switch's retention only Horizon is set.
-	table disk
+	// Of a switch's retention only Horizon is set. stored is a reflector's disk, which keeps the records that are suspects.
+	table, stored disk
+	hasSuspects   bool
 	// hasTable means that a reflector has recovered, or that a switch has a complete import.
 	hasTable bool
 	// isComplete means that nothing is outstanding from any source that is not skipped.

@@ -1,17 +1,23 @@
 package explore
 
 import (
+	"iter"
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/durability"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/readiness"
 	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
-// reflectorHost mirrors addresses.go, recovery.go, peers.go and barriers.go of package reflector. It commits
+// The first life of a node has this start count, and its table this incarnation.
+const firstStartCount, firstIncarnation = 1, 1<<16 | 1
+
+// reflectorHost mirrors addresses.go, recovery.go and peers.go of package reflector. It commits
 // each change at once, because a crash with an old disk covers the loss of the latest ones.
 type reflectorHost struct {
 	*process
@@ -19,10 +25,12 @@ type reflectorHost struct {
 	peers  [nodeCount]*replica.Peer
 	// switchStartedAt is the true start of each switch, the earliest instant that its Uptime can yield.
 	switchStartedAt [nodeCount]fabric.Instant
-	// hasRefusedRoutes means that the lease of a route since the last Barrier had expired.
-	hasRefusedRoutes [nodeCount]bool
-	// barriers holds the unanswered ones of switches. The ID of a Barrier is the version of its route.
-	barriers []barrier
+	// open holds the open sessions. The ID of a switch's Barrier is the version of its route.
+	open     [nodeCount]*reflectorSession
+	barriers *durability.Barriers[*reflectorSession]
+	// incarnations holds the last of each reflector. lostAt is the latest restart that this one knows of.
+	incarnations [S1]wire.Incarnation
+	lostAt       fabric.Timestamp
 	// unread is the disk of the start, until its record is restored.
 	stored, unread disk
 	loading        loading
@@ -30,11 +38,11 @@ type reflectorHost struct {
 	requiresMesh bool
 }
 
-type barrier struct {
-	peer, replica         nodeIndex
-	id                    uint64
-	isAsked, isReplicated bool
-}
+// instantDisk implements durability.Disk.
+type instantDisk struct{}
+
+func (instantDisk) AddBarrier() durability.Position   { return 0 }
+func (instantDisk) IsStored(durability.Position) bool { return true }
 
 func newReflectorHost(p *process, seed uint64, stored disk) *reflectorHost {
 	h := &reflectorHost{process: p, stored: stored, loading: loading{isActive: p.cache.configuration.HasLargeTable}}
@@ -42,8 +50,12 @@ func newReflectorHost(p *process, seed uint64, stored disk) *reflectorHost {
 	for _, peer := range p.cache.configuration.peers[p.self] {
 		h.peers[peer], h.switchStartedAt[peer] = h.server.AddPeer(p.now, peer.getRouterID(), peer.isReflector()), 1
 	}
+	h.barriers = durability.NewBarriers[*reflectorSession](durability.BarrierConfig{Disk: instantDisk{}, Observer: node.NopObserver{}, Parameters: &p.parameters})
+	if h.lostAt = startTime - 1; seed != firstStartCount {
+		h.recordLoss()
+	}
 	h.requiresMesh = p.cache.configuration.RequiresMesh && stored == disk{}
-	h.server.BeginRestore(stored.retention)
+	h.server.BeginRestore(node.StoreMetadata{Retention: stored.retention})
 	for h.unread = stored; h.server.IsRestoring() && !p.cache.configuration.RestoresOnTimers; {
 		h.advanceRestore()
 	}
@@ -62,7 +74,23 @@ func (h *reflectorHost) advanceRestore() {
 	h.unread = disk{}
 }
 
-func (h *reflectorHost) ReadClock(fabric.Instant) fabric.Timestamp { return getFabricTime(h.tick) }
+// recordLoss dates a restart after every claim of this tick.
+func (h *reflectorHost) recordLoss() { h.lostAt = getFabricTime(h.tick).Add(time.Second) }
+
+// ReadClock takes a past instant for that of the latest restart. A fingerprint keeps only the order of instants.
+func (h *reflectorHost) ReadClock(at fabric.Instant) fabric.Timestamp {
+	if at < h.now {
+		return h.lostAt
+	}
+	return getFabricTime(h.tick)
+}
+
+// ListLinkedRacks yields none. An announcement would be a move, and a denial would hide that evidence is lacking.
+func (*reflectorHost) ListLinkedRacks() iter.Seq[fabric.RackID] {
+	return slices.Values([]fabric.RackID(nil))
+}
+
+func (*reflectorHost) IsRackRetired(fabric.RackID) bool { return false }
 
 func (*reflectorHost) RecordAddress(fabric.Instant, *table.Segment, *fabric.Address, fabric.RackID, bool) {
 }
@@ -70,11 +98,11 @@ func (*reflectorHost) RecordDeletion(fabric.Instant, *fabric.Address, bool) {}
 func (*reflectorHost) RecordBinding(_, _ *fabric.Binding)                   {}
 
 func (h *reflectorHost) CloseSessions(fabric.Instant) {
+	h.recordLoss()
 	for peer := range nodeCount {
 		if h.sessions[peer].isOpen {
 			h.process.closeSession(peer)
 		}
-		h.sessions[peer].isSilent = false
 	}
 }
 
@@ -83,18 +111,13 @@ func (h *reflectorHost) openSession(peer nodeIndex) {
 		h.peers[peer].Racks.Add(peer.getRack())
 		h.peers[peer].ImportsAll = h.cache.configuration.importsAll(peer)
 	}
-	h.peers[peer].OpenSession(reflectorSession{transport{h.process, peer}, h})
+	h.open[peer] = &reflectorSession{transport: transport{h.process, peer}, host: h}
+	h.peers[peer].OpenSession(h.open[peer])
 }
 
 func (h *reflectorHost) closeSession(peer nodeIndex) {
 	h.peers[peer].CloseSession(h.now)
-	h.hasRefusedRoutes[peer], h.loading.isRequested[peer] = false, false
-	h.barriers = slices.DeleteFunc(h.barriers, func(b barrier) bool { return b.peer == peer })
-	for index := range h.barriers {
-		if b := &h.barriers[index]; b.replica == peer {
-			b.isAsked = false
-		}
-	}
+	h.open[peer], h.loading.isRequested[peer] = nil, false
 }
 
 func (h *reflectorHost) setSuspended(peer nodeIndex, isSuspended bool) {
@@ -117,6 +140,10 @@ func (h *reflectorHost) handleMessage(peer nodeIndex, message wire.Message) erro
 	case *wire.Introduction:
 		if !peer.isReflector() {
 			message.Uptime = h.now.Sub(h.switchStartedAt[peer])
+		} else if message.Incarnation != h.incarnations[peer] {
+			if h.incarnations[peer] = message.Incarnation; message.Incarnation != firstIncarnation {
+				h.recordLoss()
+			}
 		}
 	case *wire.MarkerAck:
 		if err := h.offerLargeSegment(peer); err != nil {
@@ -124,57 +151,14 @@ func (h *reflectorHost) handleMessage(peer nodeIndex, message wire.Message) erro
 		}
 	case *wire.Lease:
 		// It stands for a route whose lease has expired.
-		h.hasRefusedRoutes[peer] = true
+		h.open[peer].barrierState.RefuseRoutes()
 	case *wire.Barrier:
-		h.receiveBarrier(peer, message.ID)
+		h.barriers.ReceiveBarrier(h.open[peer], message.ID)
 	case *wire.BarrierAck:
-		for index := range h.barriers {
-			if b := &h.barriers[index]; b.isAsked && b.replica == peer && b.id == message.ID {
-				b.isAsked, b.isReplicated = false, !message.IsRefused
-			}
-		}
+		h.barriers.ReceiveAcknowledgement(h.now, h.open[peer], message)
 	}
 	_, err := h.peers[peer].HandleMessage(h.now, message)
 	return err
-}
-
-func (h *reflectorHost) receiveBarrier(peer nodeIndex, id uint64) {
-	isRefused := h.peers[peer].TakeDropped() || h.hasRefusedRoutes[peer]
-	switch h.hasRefusedRoutes[peer] = false; {
-	case isRefused:
-		h.send(peer, &wire.BarrierAck{ID: id, IsRefused: true})
-	case peer.isReflector():
-		h.acknowledge(peer, id)
-	default:
-		h.barriers = append(h.barriers, barrier{peer: peer, id: id})
-	}
-}
-
-func (h *reflectorHost) acknowledge(peer nodeIndex, id uint64) {
-	h.effects.acknowledged = max(h.effects.acknowledged, version(id))
-	h.send(peer, &wire.BarrierAck{ID: id})
-}
-
-func (h *reflectorHost) answerBarriers() {
-	hasMesh := slices.ContainsFunc(h.sessions[:S1], func(s sessionState) bool { return s.isOpen })
-	for index := range h.barriers {
-		b := &h.barriers[index]
-		for peer := range S1 {
-			if !b.isReplicated && (!b.isAsked || h.sessions[b.replica].isSuspended) && h.sessions[peer].isWorking() && h.peers[peer].IsIntroduced() {
-				b.isAsked, b.replica = true, peer
-				h.peers[peer].SendRecords([]fabric.Key{addressKey})
-				h.send(peer, &wire.Barrier{ID: b.id})
-			}
-		}
-	}
-	h.barriers = slices.DeleteFunc(h.barriers, func(b barrier) bool {
-		isDue := (b.isReplicated || !hasMesh) && h.server.Tracker.HasRecovered()
-		if isDue {
-			h.peers[b.peer].SendRecords([]fabric.Key{addressKey})
-			h.acknowledge(b.peer, b.id)
-		}
-		return isDue
-	})
 }
 
 func (h *reflectorHost) advance() (hasWork bool) {
@@ -187,11 +171,16 @@ func (h *reflectorHost) advance() (hasWork bool) {
 	h.server.Tracker.RequireMesh(h.requiresMesh)
 	hasAnswered := h.answerLargeSegment()
 	hasWork = h.server.Advance(h.now) || hasAnswered
-	h.answerBarriers()
+	mesh := slices.DeleteFunc(slices.Clone(h.open[:S1]), func(s *reflectorSession) bool { return s == nil })
+	h.barriers.Answer(h.now, mesh, h.server.IsWhole(), 0)
 	for _, peer := range peers {
 		h.flushPeer(peer)
 	}
 	current := h.getTable()
+	if h.server.HasSuspects() && !h.server.IsWhole() {
+		// A restart must find the suspects on the disk again.
+		return hasWork
+	}
 	hasWork, h.stored = hasWork || current != h.stored, current
 	if !h.server.IsRestoring() {
 		h.server.RecordStored(current.retention)
@@ -228,32 +217,44 @@ func (h *reflectorHost) flushPeer(peer nodeIndex) {
 
 func (h *reflectorHost) fillView(v *view) {
 	awaited, _ := h.server.Tracker.ListUncovered()
-	v.table, v.hasTable = h.getTable(), h.server.Tracker.HasRecovered()
+	v.table, v.hasTable = h.getTable(), h.server.IsWhole()
+	if v.stored = v.table; h.server.HasSuspects() && !v.hasTable {
+		v.stored = h.stored
+	}
+	v.hasSuspects = h.server.HasSuspects()
 	v.requiresMesh = h.requiresMesh && !v.hasTable
-	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive || h.server.IsRestoring()
+	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive || h.server.IsRestoring() || v.hasSuspects && h.server.Tracker.HasFlushedSources()
 }
 
-// reflectorSession implements replica.Session.
+// reflectorSession implements replica.Session and durability.Session.
 type reflectorSession struct {
 	transport
-	host *reflectorHost
+	host         *reflectorHost
+	barrierState durability.BarrierState
 }
 
-func (s reflectorSession) AdmitAddress(now fabric.Instant, record *fabric.Address, isRoute bool) bool {
+func (s *reflectorSession) GetBarrierState() *durability.BarrierState { return &s.barrierState }
+func (s *reflectorSession) GetReplica() *replica.Peer                 { return s.host.peers[s.peer] }
+
+func (s *reflectorSession) GetSessionStatus() durability.SessionStatus {
+	return durability.SessionStatus{IsReflector: s.peer.isReflector(), IsClosed: s.host.open[s.peer] != s, IsSuspended: s.host.sessions[s.peer].isSuspended}
+}
+
+func (s *reflectorSession) AdmitAddress(now fabric.Instant, record *fabric.Address, isRoute bool) bool {
 	server := s.host.server
 	if !isRoute {
 		return record.Rack == s.peer.getRack() || s.host.peers[s.peer].AcceptsCopies(record.VNI)
 	}
-	if record.IsWithdrawn() {
+	if s.barrierState.AddClaim(record); record.IsWithdrawn() {
 		record.Withdraw(server.GetWithdrawalTime(now), record.IsTimeout())
 	}
 	current, isKnown := server.GetAddress(record.Key)
 	return !isKnown || record.Supersedes(&current)
 }
 
-func (reflectorSession) AdmitBinding(*fabric.Binding, bool) bool { return false }
+func (*reflectorSession) AdmitBinding(*fabric.Binding, bool) bool { return false }
 
-func (s reflectorSession) SendRackSegments() {
+func (s *reflectorSession) SendRackSegments() {
 	if record, _ := s.host.server.GetAddress(addressKey); record.Location() == s.peer.getRack() ||
 		s.host.peers[s.peer].ImportsAll && getVersion(&record).isLive() {
 		s.Send(&wire.RackSegments{VNIs: []fabric.VNI{addressKey.VNI}})

@@ -86,11 +86,7 @@ func (*switchHost) MergeBinding(fabric.Instant, *replica.Import, *fabric.Binding
 // VerifyAddress does nothing. A new advertisement would be a move, and would hide the loss of the record.
 func (*switchHost) VerifyAddress(fabric.Instant, *replica.Import, *fabric.Address) {}
 
-// ReadClock has no effect, because no reflector of the model reports a lost history.
-func (*switchHost) ReadClock(fabric.Instant) fabric.Timestamp { return 0 }
-
-// IsRackUnheard is false, because the model has no attachments.
-func (*switchHost) IsRackUnheard(fabric.RackID) bool { return false }
+func (h *switchHost) ReadClock(fabric.Instant) fabric.Timestamp { return getFabricTime(h.tick) }
 
 func (*switchHost) VerifyJoinRoutes(fabric.Instant) bool { return false }
 

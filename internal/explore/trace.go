@@ -3,6 +3,7 @@ package explore
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -98,6 +99,8 @@ func describeValue(value reflect.Value) string {
 		return fmt.Sprintf("%04x", uint16(typed.Digest))
 	case wire.Subscription:
 		return fmt.Sprintf("%d digests", len(typed.Digests))
+	case fabric.Gaps:
+		return fmt.Sprint(slices.Collect(typed.All()))
 	case wire.Cursor:
 		return fmt.Sprintf("%d/%d", typed.Index, typed.OfferedCount)
 	}

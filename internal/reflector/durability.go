@@ -6,7 +6,23 @@ import (
 	"bilvane.example/evpn/internal/durability"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/replica"
 )
+
+// GetBarrierState implements durability.Session.
+func (p *peer) GetBarrierState() *durability.BarrierState { return &p.barrierState }
+
+// GetReplica implements durability.Session.
+func (p *peer) GetReplica() *replica.Peer { return p.replica }
+
+// GetSessionStatus implements durability.Session.
+func (p *peer) GetSessionStatus() durability.SessionStatus {
+	status := durability.SessionStatus{IsReflector: p.neighbor != nil, IsClosed: p.isClosed, IsSuspended: p.isAbsent, IsLocal: p.reflector.isLocal(p)}
+	if p.status.IsDiskFailing {
+		status.DiskFailedAt = p.diskFailedAt
+	}
+	return status
+}
 
 // HandleCommit reports the end of the commit in progress.
 func (r *Reflector) HandleCommit(_ fabric.Instant, err error) {
@@ -28,7 +44,7 @@ func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 	// Writing a whole table takes as much CPU time as pulling it, and nothing is acknowledged before the recovery ends.
 	isBacklogDeferred := !r.recovery.isServing && r.disk.CountUnsaved() > durability.MaxBatchRecords && len(r.topology.Component) > len(r.neighbors)
 	// A restart must find the discarded records again.
-	if r.server.IsRestoring() || isBacklogDeferred || r.isRecoveryHeld() || len(r.reinstatement) > 0 {
+	if r.server.IsRestoring() || isBacklogDeferred || !r.recovery.isServing && r.server.HasSuspects() {
 		return fabric.Never
 	}
 	if dueAt := r.disk.GetDeadline(r.recovery.isServing); now < dueAt {

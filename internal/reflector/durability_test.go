@@ -75,8 +75,8 @@ func TestSilentReplicaIsSentOneWindowOfClaims(t *testing.T) {
 	}
 	f.RunFor(f.reflector.parameters.ReplicaTimeout / 2)
 	// The replica gets each record once as a change, and once more with a Barrier.
-	if requestedCount := len(replica.Addresses) - batchSize*batchCount; requestedCount < claimWindow || requestedCount >= 2*claimWindow || len(f.first.AcknowledgedIDs) > 0 {
-		t.Fatalf("%d claims await the replica with a window of %d; acknowledged IDs %v", requestedCount, claimWindow, f.first.AcknowledgedIDs)
+	if requestedCount := len(replica.Addresses) - batchSize*batchCount; requestedCount < durability.ClaimWindow || requestedCount >= 2*durability.ClaimWindow || len(f.first.AcknowledgedIDs) > 0 {
+		t.Fatalf("%d claims await the replica with a window of %d; acknowledged IDs %v", requestedCount, durability.ClaimWindow, f.first.AcknowledgedIDs)
 	}
 	isAnswering = true
 	for _, id := range barrierIDs {

@@ -68,7 +68,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	status := Status{
 		RouterID: r.config.RouterID, IsServing: r.recovery.isServing, FabricTime: r.clock.Read(now), Horizon: r.server.GetRetention().Horizon,
 		AddressCount: r.addresses.countPresented(), ReflectorCount: len(r.topology.Component), SwitchCount: switchCount,
-		UnsavedCount: r.disk.CountUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
+		UnsavedCount: r.disk.CountUnsaved(), PendingBarrierCount: r.barriers.CountPending(), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
 	}
 	// A new process raises the floor only after a whole retention period.
@@ -97,10 +97,10 @@ func (r *Reflector) listReasons() (reasons node.Reasons) {
 	unsavedCount := r.disk.CountUnsaved()
 	reasons.AddIf(unsavedCount >= maxSettledUnsavedCount, node.Reason{Kind: node.ReasonDiskBacklog, Count: unsavedCount})
 	awaited, skipped := r.server.Tracker.ListUncovered()
-	if r.suspects.areSwitchesAwaited {
+	if r.recovery.areSwitchesAwaited {
 		awaited, skipped = append(awaited, skipped...), nil
 	}
-	for _, rack := range r.suspects.awaited {
+	for _, rack := range r.server.ListAwaitedRacks() {
 		reasons = append(reasons, node.Reason{Kind: node.ReasonRackAwaited, Rack: rack})
 	}
 	for _, id := range awaited {

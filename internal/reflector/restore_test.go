@@ -91,11 +91,13 @@ func TestRecordsRestoredBehindTheFloorAreDiscarded(t *testing.T) {
 	stored, _ := f.collectCommits()
 	f.send(f.first, &wire.Progress{Floor: 100})
 	old, recent, routed := newAddress(100, 0, 2, 90), newAddress(100, 1, 2, 110), newAddress(100, 2, 1, 5)
+	routed.Revision = 95
 	f.send(f.first, newUpdate(routed))
 	f.restore(old, recent, newAddress(100, 2, 2, 90))
 	f.reflector.FinishRestore(true)
 	f.attachSecondRack()
-	f.RunFor(announcementTime + time.Second)
+	f.Connect(meshPeer, wire.RoleReflector)
+	f.RunFor(2500 * time.Millisecond)
 	if _, isDeleted := stored[old.Key]; !isDeleted || f.getLocation(old) != fabric.NoRack || f.getLocation(recent) != 2 || f.getLocation(routed) != 1 {
 		t.Errorf("racks %d, %d and %d, expected none, 2 and 1; the commits hold %v", f.getLocation(old), f.getLocation(recent), f.getLocation(routed), stored)
 	}

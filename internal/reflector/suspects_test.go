@@ -9,7 +9,6 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/peering/peeringtest"
-	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -35,40 +34,43 @@ func newSuspectFixture(suspect fabric.Address) *fixture {
 	return f
 }
 
-func TestRecoveryWaitsForTheRackOfADiscardedRecord(t *testing.T) {
+func TestRecoveryEndsWithTheVerdictOnEachOldRecord(t *testing.T) {
 	suspect := newAddress(100, 0, 2, 90)
-	for name, endWait := range map[string]func(*fixture){
-		"the rack gets a link":         (*fixture).attachSecondRack,
-		"a switch restores the record": func(f *fixture) { f.send(f.second, newUpdate(suspect)) },
-		"the rack is retired": func(f *fixture) {
-			if err := f.reconfigureSwitches(config.Client{Peer: firstSwitch, Racks: []fabric.RackID{1}}); err != nil {
-				t.Fatal(err)
-			}
-		},
+	for name, step := range map[string]struct {
+		act      func(*fixture)
+		expected fabric.RackID
+	}{
+		"the rack has no link":         {func(*fixture) {}, 2},
+		"the rack gets a link":         {(*fixture).attachSecondRack, fabric.NoRack},
+		"a switch restores the record": {func(f *fixture) { f.attachSecondRack(); f.send(f.second, newUpdate(suspect)) }, 2},
+		"a switch denies the record": {func(f *fixture) {
+			f.send(f.first, &wire.Denial{Records: wire.Records{Addresses: []fabric.Address{suspect}}})
+		}, fabric.NoRack},
+		"the rack is retired": {func(f *fixture) { f.reflector.RemoveAttachment(f.Now, 2, secondSwitch.RouterID) }, fabric.NoRack},
 	} {
 		f := newSuspectFixture(suspect)
 		stored, _ := f.collectCommits()
-		f.RunFor(time.Minute)
+		f.RunFor(200 * time.Millisecond)
 		if _, isDeleted := stored[suspect.Key]; isDeleted || f.isServing() || !f.hasReason(node.Reason{Kind: node.ReasonRackAwaited, Rack: 2}) {
 			t.Errorf("%s: deleted from the disk %t, status %+v; expected a wait for rack 2", name, isDeleted, f.reflector.GetStatus(f.Now))
 		}
-		endWait(f)
-		if f.RunFor(2 * time.Second); !f.isServing() {
-			t.Errorf("%s: the reflector still waits: %+v", name, f.reflector.GetStatus(f.Now).Reasons)
+		step.act(f)
+		if f.RunFor(2 * time.Second); !f.isServing() || f.getLocation(suspect) != step.expected {
+			t.Errorf("%s: the address is in rack %d, expected %d; reasons %+v", name, f.getLocation(suspect), step.expected, f.reflector.GetStatus(f.Now).Reasons)
 		}
 	}
 }
 
-func TestWithheldRecordReplacesOnlyAnEarlierLiveClaim(t *testing.T) {
+func TestSuspectReplacesOnlyAnEarlierLiveClaim(t *testing.T) {
 	f := newFixture(t)
 	moved, recreated := newAddress(100, 0, 1, 10), newAddress(100, 1, 1, 10)
 	recreated.Revision = 50
 	f.send(f.first, newUpdate(moved, recreated))
-	withheld := []fabric.Address{newAddress(100, 0, 2, 20), newAddress(100, 1, 2, 20), newAddress(100, 2, 2, 20)}
-	f.send(f.second, &wire.Withheld{Records: withheld})
+	suspects := []fabric.Address{newAddress(100, 0, 2, 20), newAddress(100, 1, 2, 20), newAddress(100, 2, 2, 20)}
+	f.send(f.second, &wire.Suspects{Records: wire.Records{Addresses: suspects}})
 	for index, expected := range []fabric.RackID{2, 1, fabric.NoRack} {
-		if actual := f.getLocation(withheld[index]); actual != expected {
-			t.Errorf("%v is in rack %d, expected %d", withheld[index].Key, actual, expected)
+		if actual := f.getLocation(suspects[index]); actual != expected {
+			t.Errorf("%v is in rack %d, expected %d", suspects[index].Key, actual, expected)
 		}
 	}
 }
@@ -126,7 +128,7 @@ func TestDiskBehindTheFloorSkipsNoReflector(t *testing.T) {
 	}
 }
 
-func TestBackupBehindTheFloorKeepsOnlyUnknownAddressesOfRacksWithoutALink(t *testing.T) {
+func TestOnlyABackupKeepsTheOldAddressesOfARackWithALink(t *testing.T) {
 	for _, isBackup := range []bool{false, true} {
 		detached, attached, recreated := newAddress(100, 0, 1, 90), newAddress(100, 1, 2, 90), newAddress(100, 2, 1, 90)
 		successor := newAddress(100, 2, 2, 1)
@@ -139,12 +141,10 @@ func TestBackupBehindTheFloorKeepsOnlyUnknownAddressesOfRacksWithoutALink(t *tes
 		f.reflector.FinishRestore(true)
 		f.attachSecondRack()
 		f.send(f.second, newUpdate(successor))
-		if f.RunFor(5 * time.Second); !isBackup {
-			f.RunFor(replica.MaxSwitchAbsence)
-		}
-		expected := map[fabric.Address]fabric.RackID{detached: fabric.NoRack, attached: fabric.NoRack, recreated: 2}
+		f.RunFor(5 * time.Second)
+		expected := map[fabric.Address]fabric.RackID{detached: 1, attached: fabric.NoRack, recreated: 2}
 		if isBackup {
-			expected[detached] = 1
+			expected[attached] = 2
 		}
 		for record, rack := range expected {
 			if actual := f.getLocation(record); actual != rack || !f.isServing() {

@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,33 +43,31 @@ func TestOldRoutesStopNeitherRecoveryNorVerification(t *testing.T) {
 	}
 }
 
-func TestNewHistoryNeedsASwitchThatSomeReflectorHasHeard(t *testing.T) {
-	for _, hasHeardSwitches := range []bool{false, true} {
-		f := newFirstStartFixture()
-		f.send(f.Connect(meshPeer, wire.RoleReflector), &wire.Progress{HasHeardSwitches: hasHeardSwitches})
-		f.RunFor(2 * config.DefaultRecoveryTimeout)
-		if retention := f.reflector.server.GetRetention(); !f.isServing() || (retention.VerifiedAt != 0) != hasHeardSwitches {
-			t.Errorf("hasHeardSwitches=%t: serving is %t with %+v", hasHeardSwitches, f.isServing(), retention)
-		}
-	}
-}
-
-// Only an earlier process can have lost a record, so the claims from the time of the recovery may time out.
-func TestNewHistoryIsLostAtTheStartOfTheLastReflector(t *testing.T) {
+// An unheard switch may have the only copy of any earlier record.
+func TestFirstVerificationProvesNothingFromBeforeTheLastStart(t *testing.T) {
 	f := newFirstStartFixture()
 	f.first = f.connectSwitch(firstSwitch, 1)
-	var lostAt fabric.Timestamp
+	var status wire.Status
 	f.first.OnMessage = func(message wire.Message) {
-		if status, isStatus := message.(*wire.Status); isStatus {
-			lostAt = status.HistoryLostAt
+		if received, isStatus := message.(*wire.Status); isStatus {
+			status = received.Clone()
 		}
 	}
 	f.RunFor(time.Second)
 	beforeSession := f.Now
-	f.send(f.OpenSession(meshPeer, wire.RoleReflector), &wire.Introduction{Incarnation: 1})
+	neighbor := f.OpenSession(meshPeer, wire.RoleReflector)
+	f.send(neighbor, &wire.Introduction{Incarnation: 1})
 	afterSession := f.Now
 	f.RunFor(2 * config.DefaultRecoveryTimeout)
-	if earliest, latest := f.reflector.clock.Read(beforeSession), f.reflector.clock.Read(afterSession); lostAt < earliest || lostAt > latest {
-		t.Errorf("HistoryLostAt is %d, expected %d to %d", lostAt, earliest, latest)
+	gaps := slices.Collect(f.reflector.server.GetRetention().Gaps.All())
+	if earliest, latest := f.reflector.clock.Read(beforeSession), f.reflector.clock.Read(afterSession); len(gaps) != 1 || gaps[0].Start != 0 || gaps[0].End < earliest || gaps[0].End > latest {
+		t.Errorf("the gaps are %v, expected one from 0 to between %d and %d", gaps, earliest, latest)
+	}
+	if !status.MayLackOldRecords {
+		t.Error("MayLackOldRecords is false while a switch is unheard")
+	}
+	f.connectSwitch(secondSwitch, 2)
+	if f.send(neighbor, &wire.Progress{HasHeardSwitches: true}); status.MayLackOldRecords {
+		t.Error("MayLackOldRecords is true after every switch was heard")
 	}
 }

@@ -6,6 +6,10 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
+// The answer to a marker waits verificationTime for the answers to probes, and announcementTime for what
+// the racks announce by themselves on a new link.
+const verificationTime, announcementTime = denialTime / 2, denialTime / 4
+
 // verificationRouteCount routes within announcementTime are more than moves cause, and fewer than a rack's announcement of all its VMs.
 const verificationRouteCount = 32
 

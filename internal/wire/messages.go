@@ -87,8 +87,8 @@ type Status struct {
 	IsServing, HasView bool
 	// IsMeshComplete means that the sender has reconciled with every configured reflector.
 	IsMeshComplete bool
-	// HistoryLostAt is zero, unless an absent switch may hold records from before that time which every reflector has lost.
-	HistoryLostAt fabric.Timestamp
+	// MayLackOldRecords means that the reflector serves without a verified table, so the absence of an old record proves no deletion.
+	MayLackOldRecords bool
 	// IsDrained and IsDiskFailing ask a switch to prefer any other reflector that is as far synchronized.
 	IsDrained, IsDiskFailing bool
 	// Component lists, in ascending order, the sender and the reflectors that it exchanges changes
@@ -106,7 +106,7 @@ func (status *Status) Clone() Status {
 // Equal reports whether every field is equal.
 func (status *Status) Equal(other *Status) bool {
 	return status.IsServing == other.IsServing && status.HasView == other.HasView && status.IsMeshComplete == other.IsMeshComplete &&
-		status.HistoryLostAt == other.HistoryLostAt &&
+		status.MayLackOldRecords == other.MayLackOldRecords &&
 		status.IsDrained == other.IsDrained && status.IsDiskFailing == other.IsDiskFailing && slices.Equal(status.Component, other.Component)
 }
 

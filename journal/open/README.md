@@ -5,7 +5,6 @@
 | scenario | cause |
 |---|---|
 | `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | joins wait for an absent reflector, after the others have [lost their tables](../bugs/k08-recovery-skips-source-after-brief-heal.md) |
-| `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables`, `discard-taken-for-isolated-withdrawal` | joins wait for a rack, after [old disks were discarded](../bugs/k09-old-disks-discard-live-address.md) |
 | `new-history-hides-copy-of-detached-rack` | switches [withhold the only copies](../bugs/new-history-hides-withheld-copies.md) from reflectors that have lost their disks |
 | `join-waits-for-lossy-side` | a join waits for [each side of a partition](../bugs/join-in-mesh-partition-uses-old-location.md) of the mesh |
 | `siblings-restart-in-control-partition` | siblings that restart in a partition do not know each other, and relay no announcement |

@@ -2,7 +2,6 @@ package feeds
 
 import (
 	"errors"
-	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -47,12 +46,6 @@ func (f *feed) sendRoutes(routes wire.Message, isStandby bool) {
 // hasRecentExchange counts the OPEN exchange too, so that a new session does not wait for BFD.
 func (f *feed) hasRecentExchange(now fabric.Instant) bool {
 	return f.connection.Lease.HasRecentExchange(now) || f.connection.Lease.IsRecent(now, f.openedAt)
-}
-
-// advanceClient advances the replica, which deletes no record while the switch is cut off.
-func (s *Set) advanceClient(now fabric.Instant) {
-	s.client.SetCutOff(s.IsLearning && !slices.ContainsFunc(s.list, func(f *feed) bool { return f.isUsable() && f.hasRecentExchange(now) }))
-	s.client.Advance(now)
 }
 
 // receiveStream applies the input of f, unless the switch is cut off. A stream can still deliver in one

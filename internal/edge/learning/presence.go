@@ -68,7 +68,7 @@ const newStayMargin = 100 * time.Millisecond
 // look like the reclaim of a duplicate. As for a managed VM, it takes the frame's date if a floor could make the route old.
 func (learner *Learner) getClaimTime(t *task, seen *presence, record *fabric.Address) fabric.Timestamp {
 	arrival, isAbsent := seen.getArrival(), record.Rack == fabric.NoRack && t.segment.IsComplete()
-	if !seen.isNewStay || isAbsent || arrival <= fabric.Timestamp(record.Sequence) || arrival < learner.tenants.GetFloor() || learner.feeds.GetHistoryLostAt() != 0 {
+	if !seen.isNewStay || isAbsent || arrival <= fabric.Timestamp(record.Sequence) || learner.feeds.MayLackOldRecords() {
 		return seen.seenAt
 	}
 	return min(seen.seenAt, arrival.Add(newStayMargin))

@@ -1,0 +1,56 @@
+package reflector
+
+import (
+	"iter"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// holdRecovery keeps the rounds of a reflector that has lost its table open, while an absent node may have the only copy
+// of a record or know of a collection, and while an old record awaits its verdict.
+func (r *Reflector) holdRecovery(now fabric.Instant) {
+	v := &r.recovery
+	r.updateIntactness()
+	v.areSwitchesAwaited = !r.hasRecoveredAtFloor() && r.server.MayHaveMissedCollection(now)
+	r.server.Tracker.RequireSwitches(v.areSwitchesAwaited)
+	// Restarted switches need fabric time to raise their links, which this reflector or another may wait for.
+	isAwaited := func(m *member) bool { return !m.replica.HasEverBeenFlushed() && !m.replica.IsSkipped() }
+	isLost := r.isEveryTableLost()
+	if !r.clock.IsEstablished() && (isLost && !r.clock.IsProvisional() || (isLost || r.server.NeedsRoutes()) && !slices.ContainsFunc(r.members, isAwaited)) {
+		r.establishClock(now)
+	}
+	if !v.isServing {
+		r.server.SetEveryTableLost(now, isLost && r.clock.IsEstablished())
+	}
+	r.server.Tracker.SetHeld(now, r.server.HasSuspects() || isLost && !r.clock.IsEstablished())
+}
+
+// hasRecoveredAtFloor reports whether the table descends from one that has ended every wait under the present floor.
+func (r *Reflector) hasRecoveredAtFloor() bool {
+	v := &r.recovery
+	return v.isServing || r.hasServingSource() || v.hasIntactTable && v.servedFloor == r.server.GetRetention().Horizon
+}
+
+// isEveryTableLost reports whether the racks may have VMs that no reflector in reach knows. Their switches may have restarted too.
+func (r *Reflector) isEveryTableLost() bool {
+	isServing := func(p *peer) bool { return !p.isClosed && p.status.IsServing }
+	return r.recovery.hasFabricRun && !r.recovery.hasIntactTable && !r.server.IsRestoring() && r.server.MayLackOldRecords() && !slices.ContainsFunc(r.mesh, isServing)
+}
+
+// ListLinkedRacks implements replica.ServerHost.
+func (host replicaHost) ListLinkedRacks() iter.Seq[fabric.RackID] {
+	isWorking := func(link fabric.Attachment) bool {
+		return link.State != fabric.LinkDown && host.IsSwitchReachable(link.Switch)
+	}
+	return func(yield func(fabric.RackID) bool) {
+		for rack, links := range host.attachments {
+			if slices.ContainsFunc(links, isWorking) && !yield(rack) {
+				return
+			}
+		}
+	}
+}
+
+// IsRackRetired implements replica.ServerHost.
+func (host replicaHost) IsRackRetired(rack fabric.RackID) bool { return host.isEveryLinkRemoved(rack) }
