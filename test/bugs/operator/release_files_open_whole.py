@@ -9,7 +9,9 @@ from tap_guests import Guest, InterfaceGuest
 
 
 def list_vms(deployment):
-    return [vm for name in deployment.list_nodes("rack_processes") for vm in deployment.call_api(name, "vm/list")]
+    """Omit "down", which is the present carrier of an interface, and in no file."""
+    vms = [vm for name in deployment.list_nodes("rack_processes") for vm in deployment.call_api(name, "vm/list")]
+    return [{key: value for key, value in vm.items() if key != "down"} for vm in vms]
 
 
 def list_records(deployment):
