@@ -373,3 +373,115 @@
   old: "maxFloor := storedByAll - 1"
   new: "maxFloor := storedByAll"
   explore: TestAfterSetup/sweep-without-a-reflector
+
+# Collection: the evidence on which an old record is removed.
+- name: absence-proves-withdrawal-within-a-gap
+  file: internal/replica/evidence.go
+  old: " && !h.gaps.Contains(fabric.Span{Start: start, End: min(max(start, held.End), h.verifiedAt)})"
+  new: ""
+  test: internal/replica TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord
+- name: absence-proves-withdrawal-beyond-the-verified-time
+  file: internal/replica/evidence.go
+  old: "start <= h.verifiedAt && "
+  new: ""
+  test: internal/replica TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord
+- name: late-claim-counts-from-its-claim-time
+  file: internal/replica/evidence.go
+  old: "start := max(held.Start, record.getClaimTime())"
+  new: "start := record.getClaimTime()"
+  test: internal/replica TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord
+- name: switch-ignores-a-late-claim
+  file: internal/replica/client_sweep.go
+  old: "if claimedAt <= imported.verifiedAt && "
+  new: "if false && "
+  test: internal/edge TestSuspectsStateTheArrivalOfALateClaim
+- name: unverified-table-proves-withdrawal
+  file: internal/replica/evidence.go
+  old: "if h.verifiedAt > floor {"
+  new: "if true {"
+  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+- name: earlier-claim-replaces-a-suspect
+  file: internal/replica/evidence.go
+  old: "case current.GetClaimTime() > a.GetClaimTime():"
+  new: "case true:"
+  test: internal/replica TestSuspectRelations
+- name: restart-leaves-no-gap
+  file: internal/replica/server_retention.go
+  old: "lostAt = max(lostAt, p.startedAt)"
+  new: "_ = p"
+  test: internal/replica TestEachPossibleLossOfADiskLeavesAGap
+- name: removal-leaves-no-gap
+  file: internal/replica/server_peers.go
+  old: "s.retention.tableLostAt = now"
+  new: "_ = now"
+  test: internal/replica TestEachPossibleLossOfADiskLeavesAGap
+- name: own-history-disproves-own-suspects
+  file: internal/replica/server_retention.go
+  old: " && !s.suspects.hasOwnRecords {"
+  new: " {"
+  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+- name: lone-disk-counts-from-its-verified-time
+  file: internal/replica/server_restore.go
+  old: "if metadata.SavedAt > stored.VerifiedAt.Add(s.config.TombstoneRetention/2) {"
+  new: "if false {"
+  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+- name: unflushed-switch-is-denied
+  file: internal/replica/server_suspects.go
+  old: "case !p.AcceptsCopies(key.VNI):"
+  new: "case true:"
+  test: internal/replica TestVerdictOnTheSuspectsOfASwitch
+- name: pending-record-is-not-offered-as-a-suspect
+  file: internal/replica/client.go
+  old: "c.revokeConfirmations(imported, ^feedMask(0))"
+  new: ""
+  test: internal/edge TestTableThatFallsBehindIsOfferedAgain
+- name: every-rack-is-retired
+  file: internal/replica/server_suspects.go
+  old: "s.host.IsRackRetired(record.getRack())"
+  new: "true"
+  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+- name: rack-denies-a-backup
+  file: internal/replica/server_suspects.go
+  old: " && !known.origin.IsBackup"
+  new: ""
+  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+- name: rack-denies-a-binding
+  file: internal/replica/evidence.go
+  old: "return false }"
+  new: "return true }"
+  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+- name: rack-denies-before-it-is-asked
+  file: internal/replica/server_suspects.go
+  old: "rack.answeredAt >= known.askedAt.Add(denialTime)"
+  new: "rack.answeredAt != 0"
+  test: internal/replica TestRackThatHasLongHadALinkGetsTimeToAnswer
+- name: brief-link-denies
+  file: internal/replica/server_racks.go
+  old: "now >= answer.dueAt && isFlushed"
+  new: "isFlushed"
+  test: internal/replica TestVerdictOnTheSuspectsOfASwitch
+- name: rack-denies-a-later-record
+  file: internal/replica/server_suspects.go
+  old: "s.host.ReadClock(rack.answeredAt) >= max("
+  new: "s.host.ReadClock(rack.answeredAt) >= min(0, "
+  test: internal/replica TestVerdictOnTheSuspectsOfASwitch
+- name: verdict-precedes-the-flush
+  file: internal/replica/server_suspects.go
+  old: "isFlushed := s.Tracker.HasFlushedSources()"
+  new: "isFlushed := true"
+  test: internal/replica TestNoVerdictByTimeBeforeEverySourceIsFlushed
+- name: stale-suspect-waits-for-no-switch
+  file: internal/replica/server_suspects.go
+  old: "case known.mayBeStale && "
+  new: "case false && "
+  test: internal/replica TestSuspectFromBeforeAPossibleCollectionWaitsForEverySwitch
+- name: stale-copy-is-trusted
+  file: internal/replica/server_suspects.go
+  old: "p.floor == 0 ||"
+  new: "true ||"
+  test: internal/sim TestCollectedAddressDoesNotReturnThroughEmptyReflectors
+- name: denial-removes-a-later-claim
+  file: internal/replica/client_sweep.go
+  old: "return !isDenied || record.getClaimTime() > claimedAt"
+  new: "return !isDenied || claimedAt < 0"
+  test: internal/edge TestSweepRemovesOnlyWhatAReflectorDenies

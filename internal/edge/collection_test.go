@@ -52,6 +52,47 @@ func TestSweepRemovesOnlyWhatAReflectorDenies(t *testing.T) {
 	}
 }
 
+// The reflector that has accepted the record may have been alone then, and may have lost it since.
+func TestSuspectsStateTheArrivalOfALateClaim(t *testing.T) {
+	f, late := newConvergedFixture(t), remoteAddress
+	late.MAC += 8
+	verifiedAt := f.edge.device.Clock.Read(f.Now)
+	f.send(&wire.Progress{VerifiedAt: verifiedAt})
+	f.RunFor(time.Second)
+	f.send(&wire.Addresses{Records: []fabric.Address{late}})
+	var held fabric.Span
+	f.reflector.OnMessage = func(message wire.Message) {
+		switch message := message.(type) {
+		case *wire.Subscribe:
+			f.reflector.Send(newAnswerEnd(testVNI))
+		case *wire.Suspects:
+			held = message.Held
+		}
+	}
+	f.send(&wire.Progress{VerifiedAt: verifiedAt.Add(time.Hour), Floor: verifiedAt.Add(time.Minute)})
+	if f.RunFor(time.Second); held.Start < verifiedAt.Add(time.Second) || held.End != verifiedAt {
+		t.Errorf("the suspects were held during %v, expected a start after %d and the end %d", held, verifiedAt.Add(time.Second), verifiedAt)
+	}
+}
+
+// A reflector that has confirmed the table may lack the changes that another one has sent since.
+func TestTableThatFallsBehindIsOfferedAgain(t *testing.T) {
+	f, isOffered := newConvergedFixture(t), false
+	imported := f.edge.tenants.Find(testVNI)
+	f.send(&wire.Offer{Segments: []wire.SegmentDigest{{VNI: testVNI, RecordCount: uint32(imported.CountRecords()), Digest: imported.GetRootDigest()}}})
+	f.reflector.OnMessage = func(message wire.Message) {
+		_, isOffer := message.(*wire.Offer)
+		isOffered = isOffered || isOffer
+	}
+	if f.send(&wire.Readiness{IsComplete: true, CopyEpoch: 1}); isOffered {
+		t.Fatal("the switch has offered a confirmed table")
+	}
+	floor := f.edge.device.Clock.Read(f.Now)
+	if f.send(&wire.Progress{VerifiedAt: floor.Add(time.Minute), Floor: floor}); !isOffered {
+		t.Error("the switch has not offered the table that is behind")
+	}
+}
+
 func newDenial(records ...fabric.Address) *wire.Denial {
 	return &wire.Denial{Records: wire.Records{Addresses: records}}
 }

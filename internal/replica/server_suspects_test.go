@@ -199,7 +199,7 @@ func newServingFixture(t *testing.T) *serverFixture {
 
 func TestVerdictOnTheSuspectsOfASwitch(t *testing.T) {
 	for name, step := range map[string]struct {
-		verifiedAt fabric.Timestamp
+		verifiedAt, lateClaimAt fabric.Timestamp
 		// The rack has a link for linkTime before the suspects arrive, and with isLinked afterwards.
 		linkTime                 time.Duration
 		isLinked, isMeshComplete bool
@@ -211,6 +211,7 @@ func TestVerdictOnTheSuspectsOfASwitch(t *testing.T) {
 		"the switch was flushed":         {verifiedAt: oldClaim, isMeshComplete: true, expectedDeniedCount: 2},
 		"the rack denies the address":    {verifiedAt: oldClaim, isLinked: true, expected: outcome{hasBinding: true}, expectedDeniedCount: 1},
 		"the rack has denied it earlier": {verifiedAt: oldClaim, linkTime: 2 * time.Second, expected: outcome{hasBinding: true}, expectedDeniedCount: 1},
+		"the rack's link was earlier":    {verifiedAt: oldClaim, lateClaimAt: fabric.Timestamp(testStart.Add(3 * time.Second)), linkTime: 2 * time.Second, expected: outcome{true, true}},
 		"the rack's link was too brief":  {verifiedAt: oldClaim, linkTime: time.Second, expected: outcome{true, true}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -222,7 +223,7 @@ func TestVerdictOnTheSuspectsOfASwitch(t *testing.T) {
 			f.runFor(step.linkTime)
 			f.isLinked = step.isLinked
 			f.runFor(300 * time.Millisecond)
-			f.send(f.client, &wire.Suspects{Origin: wire.Origin{Held: fabric.Span{End: step.verifiedAt}}, Records: newOldRecords()})
+			f.send(f.client, &wire.Suspects{Origin: wire.Origin{Held: fabric.Span{Start: step.lateClaimAt, End: step.verifiedAt}}, Records: newOldRecords()})
 			f.runFor(2 * time.Second)
 			if f.requireOutcome(step.expected); f.client.deniedCount != step.expectedDeniedCount {
 				t.Errorf("%d records are denied, expected %d", f.client.deniedCount, step.expectedDeniedCount)
