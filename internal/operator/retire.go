@@ -30,8 +30,6 @@ type Retirement struct {
 	routers []*Node
 	// links holds those of the retired switches and racks. Reflectors store none, so they may have forgotten them.
 	links []admin.LinkID
-	// awaitedRacks has those of Racks for which a recovering reflector has waited.
-	awaitedRacks []fabric.RackID
 }
 
 // PlanRetirement checks that racks and the nodes in names are dead, and changes nothing. A rack process
@@ -47,8 +45,7 @@ func (f *Fabric) PlanRetirement(ctx context.Context, names []string, racks []fab
 		}
 	}
 	plan.Racks = slices.Compact(slices.SortedFunc(slices.Values(plan.Racks), cmp.Compare))
-	plan.addAwaitedRacks(plan.survey)
-	if len(plan.survey.servingReflectors) == 0 && (f.Inventory == nil || len(plan.routers)+len(plan.awaitedRacks) == 0) {
+	if len(plan.survey.servingReflectors) == 0 && (f.Inventory == nil || len(plan.routers) == 0) {
 		return nil, errNoServingReflector
 	}
 	if err := plan.findLinks(ctx); err != nil {
@@ -87,26 +84,16 @@ func (plan *Retirement) openRemaining(removal deploy.Removal) (*Fabric, error) {
 }
 
 // NeedsRecovery reports whether the plan has records to remove, and no reflector serves. The reflectors may be waiting
-// for the retired nodes or racks. The caller then calls RecoverReflectors, and plans again.
+// for the retired nodes. The caller then calls RecoverReflectors, and plans again.
 func (plan *Retirement) NeedsRecovery() bool {
 	return len(plan.survey.servingReflectors) == 0 && len(plan.switches)+len(plan.Racks) > 0
 }
 
-// addAwaitedRacks reports whether survey has added to awaitedRacks.
-func (plan *Retirement) addAwaitedRacks(survey *Survey) (hasAdded bool) {
-	for _, reason := range survey.recoveryReasons {
-		if reason.Kind == node.ReasonRackAwaited && slices.Contains(plan.Racks, reason.Rack) && !slices.Contains(plan.awaitedRacks, reason.Rack) {
-			plan.awaitedRacks, hasAdded = append(plan.awaitedRacks, reason.Rack), true
-		}
-	}
-	return hasAdded
-}
-
-// OpenWithoutRouters is Remaining with those retired racks that keep a switch, and that no reflector awaits.
+// OpenWithoutRouters is Remaining with those retired racks that keep a switch.
 // A switch refuses to drop a rack that has addresses.
 func (plan *Retirement) OpenWithoutRouters() (*Fabric, error) {
 	removal := deploy.Removal{Racks: slices.DeleteFunc(slices.Clone(plan.Racks), func(rack fabric.RackID) bool {
-		return !slices.Contains(plan.awaitedRacks, rack) && slices.ContainsFunc(plan.Remaining.ListNodes(admin.RoleSwitch), func(member *Node) bool {
+		return slices.ContainsFunc(plan.Remaining.ListNodes(admin.RoleSwitch), func(member *Node) bool {
 			return slices.Contains(plan.nodes.FindRouter(member.RouterID).Racks, rack)
 		})
 	})}
@@ -117,33 +104,23 @@ func (plan *Retirement) OpenWithoutRouters() (*Fabric, error) {
 }
 
 // RecoverReflectors passes OpenWithoutRouters to applyInventory, and waits up to timeout until a reflector serves.
-// It repeats both whenever a reflector begins to wait for another retired rack.
 func (plan *Retirement) RecoverReflectors(ctx context.Context, timeout time.Duration, applyInventory func(*Fabric) error) error {
+	intermediate, err := plan.OpenWithoutRouters()
+	if err == nil {
+		err = applyInventory(intermediate)
+	}
+	if err != nil {
+		return err
+	}
 	reflectors := *plan.Remaining
 	reflectors.Nodes = reflectors.ListNodes(admin.RoleReflector)
-	for isServing := false; !isServing; {
-		intermediate, err := plan.OpenWithoutRouters()
-		if err == nil {
-			err = applyInventory(intermediate)
+	return waitUntil(ctx, timeout, func(ctx context.Context) error {
+		survey := reflectors.SurveyForQuery(ctx)
+		if len(survey.servingReflectors) > 0 {
+			return nil
 		}
-		if err == nil && len(plan.awaitedRacks) > 0 {
-			// A dead switch cannot remove its own attachment. The wait below names a rack for which this request has failed.
-			_, _ = AskNodes(ctx, &reflectors, reflectors.Nodes, admin.Retire.Bind(admin.RetireRequest{Racks: plan.awaitedRacks, KeepsAddresses: true}))
-		}
-		if err == nil {
-			err = waitUntil(ctx, timeout, func(ctx context.Context) error {
-				survey := reflectors.SurveyForQuery(ctx)
-				if isServing = len(survey.servingReflectors) > 0; isServing || plan.addAwaitedRacks(survey) {
-					return nil
-				}
-				return cmp.Or(survey.err, fmt.Errorf("%w: %s", errNoServingReflector, survey.recoveryReasons.Summarize(plan.nodes.GetName)))
-			})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return cmp.Or(survey.err, fmt.Errorf("%w: %s", errNoServingReflector, survey.recoveryReasons.Summarize(plan.nodes.GetName)))
+	})
 }
 
 func (plan *Retirement) addNode(name string) error {

@@ -59,9 +59,6 @@ type Contact struct {
 	exclusion  exclusionTimer
 }
 
-// Reset discards all evidence.
-func (c *Contact) Reset() { *c = Contact{} }
-
 // GetSkipTimeout returns the silence after which a peer is skipped.
 func GetSkipTimeout(interval, recoveryTimeout time.Duration) time.Duration {
 	return recoveryTimeout + lateFailureIntervals*interval

@@ -74,11 +74,6 @@ func (rack *Rack) HasUnreachableMember() bool {
 	return slices.ContainsFunc(rack.members, func(m member) bool { return !m.remote.IsReachable() })
 }
 
-// IsUnheard reports whether rack has switches, and no reflector hears any of them.
-func (rack *Rack) IsUnheard() bool {
-	return len(rack.members) > 0 && !slices.ContainsFunc(rack.members, func(m member) bool { return m.remote.IsReachable() })
-}
-
 // PrefetchMembers starts to load what the selection of a next hop reads.
 func (rack *Rack) PrefetchMembers() {
 	for index := range rack.members {
