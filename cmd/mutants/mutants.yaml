@@ -372,7 +372,7 @@
   file: internal/replica/server_retention.go
   old: "maxFloor := storedByAll - 1"
   new: "maxFloor := storedByAll"
-  explore: TestAfterSetup/sweep-without-a-reflector
+  test: internal/replica TestAbsentReflectorStopsTheFloorBelowTheVerifiedTime
 
 # Collection: the evidence on which an old record is removed.
 - name: absence-proves-withdrawal-within-a-gap

@@ -308,3 +308,18 @@ func TestEachPossibleLossOfADiskLeavesAGap(t *testing.T) {
 		}
 	}
 }
+
+// A table that is verified only up to the floor proves nothing.
+func TestAbsentReflectorStopsTheFloorBelowTheVerifiedTime(t *testing.T) {
+	f := newServingFixture(t)
+	f.connect(f.neighbor, 1)
+	f.runFor(testRetention)
+	stored := f.server.GetRetention()
+	f.server.RecordStored(stored)
+	f.send(f.neighbor, &wire.Progress{Floor: testFloor, StoredAt: stored.VerifiedAt})
+	f.neighbor.peer.CloseSession(f.now)
+	f.runFor(3 * testRetention)
+	if actual := f.server.GetRetention(); actual.VerifiedAt != stored.VerifiedAt || actual.Horizon != stored.VerifiedAt-1 {
+		t.Errorf("verified up to %d with the floor %d, expected %d and 1 less", actual.VerifiedAt, actual.Horizon, stored.VerifiedAt)
+	}
+}
