@@ -58,3 +58,10 @@ It queued the close of a connection behind a retransmission, and took the peer's
 - `source-skipped-during-own-isolation` seemed to be covered, because it passed 30 streams. It counted no brief chain: another change had shifted its timing.
 - `answer-outlives-its-readiness` survived in a setup whose missing record is a deletion, which a reflector streams into the staged answer. A new address is only offered, and `TestAfterSetup/outdated-empty-answer` finds its loss in 42 steps.
   One more preemption in the former setup is no test: the unchanged program fails it too, because the explorer may delay a Readiness for longer than a skip.
+- The deadline for an excused older location used the last table change of its instant. So a location that was replaced at once seemed to last as long as its successor:
+  8 of 30 streams of `new-history-hides-copy-of-detached-rack`, and none since.
+
+## Open
+
+A switch that repeats a version from before the load, just after its isolation has begun, can be blamed for another switch's copy of that version. That was reported for one stream of `join-waits-for-second-recovery`, and did not recur in 30.
+A rule that ignores a copy which its sender has held since before the isolation passed a unit test, but is not adopted without a reproduction.

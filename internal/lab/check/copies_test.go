@@ -66,6 +66,15 @@ var copyCases = []violationCase{
 		s.restartWithOldDisk(3600, reflector1)
 		s.setAddress(4600, holders, managedVM, 2)
 	}},
+	{"restarted switch keeps a deleted address, and does not remove it at the same instant", report.LateMoves, excuseOlderLocation, func(s *script, isBroken bool) {
+		s.moveVM(1000, managedVM, fabric.NoRack)
+		s.setAddress(1010, exclude(holders, reflector1), managedVM, fabric.NoRack)
+		s.partition(900, 3000, "all", list(switch1, reflector1), nil)
+		s.restart(2000, switch1, map[int]fabric.RackID{managedVM: fabric.NoRack})
+		s.setAddress(2500, list(switch1), managedVM, 1)
+		s.setAddress(choose[milliseconds](isBroken, 4100, 2500), list(switch1), managedVM, fabric.NoRack)
+		s.setAddress(3100, list(reflector1), managedVM, fabric.NoRack)
+	}},
 	{"kept disk lacks the last move", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, holders, managedVM, 2)
