@@ -485,3 +485,13 @@
   old: "return !isDenied || record.getClaimTime() > claimedAt"
   new: "return !isDenied || claimedAt < 0"
   test: internal/edge TestSweepRemovesOnlyWhatAReflectorDenies
+- name: denial-leaves-no-tombstone
+  file: internal/replica/server_suspects.go
+  old: " || len(known.holders) > 0)"
+  new: ")"
+  test: internal/replica TestRecordThatARackHasDeniedDoesNotReturnFromACurrentTable
+- name: denial-waits-for-no-switch
+  file: internal/replica/server_suspects.go
+  old: "len(s.denied) == 0 || !s.hasMeshHeardSwitches()"
+  new: "len(s.denied) == 0"
+  test: internal/replica TestHolderLearnsOfARacksDenialOnceEverySwitchIsHeard

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"iter"
 	"math"
+	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/table"
@@ -81,6 +83,10 @@ func (r relation) isCurrent() bool { return r == relationHeld || r == relationWi
 type suspectKey struct {
 	fabric.Key
 	ip fabric.IP
+}
+
+func (key suspectKey) compare(other suspectKey) int {
+	return cmp.Or(key.Compare(other.Key), slices.Compare(key.ip[:], other.ip[:]))
 }
 
 // suspect is an old live record of any family.

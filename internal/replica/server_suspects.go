@@ -50,8 +50,8 @@ type suspicion struct {
 	// hasReachedAll means that every source was flushed or skipped at repeatedAt.
 	hasReachedAll bool
 	// mayBeStale means that source has been away since long before the reflectors lost their tables, and lacks the rack.
-	// With needsTombstone it knows of no collection that it has missed, so no Denial would remove the record.
-	mayBeStale, needsTombstone bool
+	// With isHolderCurrent it knows of no collection that it has missed, so no Denial would remove the record.
+	mayBeStale, isHolderCurrent bool
 	// isPostponed means that the verdict waits for an absent switch, and that only starting switches wait for the verdict.
 	isPostponed bool
 }
@@ -124,7 +124,7 @@ func (p *Peer) judgeSuspects(now fabric.Instant, message *wire.Suspects) {
 			s.applyDenial(now, record)
 		case !p.AcceptsCopies(key.VNI):
 			// This table has merged or suspected every record of the switch since a reflector was last absent.
-			if known := s.suspects.byKey[key]; known != nil {
+			if known := cmp.Or(s.suspects.byKey[key], s.denied[key]); known != nil {
 				known.addHolder(p)
 			} else {
 				record.appendTo(&p.denial.Records)
@@ -150,7 +150,7 @@ func (p *Peer) postponeCopy(record suspect) bool {
 		return false
 	}
 	known := s.suspects.add(record, wire.Origin{Held: fabric.Span{End: p.floor}}, p)
-	known.mayBeStale, known.needsTombstone = true, true
+	known.mayBeStale, known.isHolderCurrent = true, true
 	s.suspects.setPostponed(known, true)
 	return true
 }
@@ -175,7 +175,7 @@ func (p *Peer) answerInquiry(message *wire.Suspects) {
 	s := p.server
 	var undecided []suspect
 	for record := range listSuspects(&message.Records) {
-		if s.hasEvidence(record, message.Origin) {
+		if s.getHistory().provesWithdrawal(s.GetTable(record.getKey().VNI), record, message.Held) || s.hasRackDenied(record, message.Origin) {
 			record.appendTo(&p.denial.Records)
 		} else {
 			undecided = append(undecided, record)
@@ -224,7 +224,46 @@ func (s *Server) applyDenial(now fabric.Instant, denied suspect) {
 	if known == nil || known.record.getClaimTime() > denied.getClaimTime() {
 		return
 	}
-	if s.suspects.remove(known); known.needsTombstone {
+	s.suspects.remove(known)
+	s.informHolders(now, known)
+}
+
+func (s *Server) deferDenial(known *suspicion) {
+	if len(known.holders) == 0 && !known.isHolderCurrent {
+		return
+	}
+	if s.denied == nil {
+		s.denied = map[suspectKey]*suspicion{}
+	}
+	if earlier := s.denied[known.record.getKey()]; earlier != nil {
+		for _, p := range earlier.holders {
+			known.addHolder(p)
+		}
+	}
+	s.denied[known.record.getKey()] = known
+}
+
+// releaseDenials ends the suspicions that a rack has denied, once every switch is heard. The VM may have moved, and until
+// then a holder would take the removal for its deletion.
+func (s *Server) releaseDenials(now fabric.Instant) {
+	if len(s.denied) == 0 || !s.hasMeshHeardSwitches() {
+		return
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(s.denied), suspectKey.compare) {
+		s.informHolders(now, s.denied[key])
+	}
+	s.denied = nil
+	s.sendDenials()
+}
+
+// informHolders queues the Denial of known. A rack also denies a VM that has left without a withdrawal, so a tombstone keeps
+// a current table from bringing the record back.
+func (s *Server) informHolders(now fabric.Instant, known *suspicion) {
+	relation := known.record.compareWith(s.GetTable(known.record.getKey().VNI))
+	if relation == relationHeld {
+		return
+	}
+	if relation == relationAbsent && (known.isHolderCurrent || len(known.holders) > 0) {
 		known.record.withdraw(now, s)
 	}
 	for _, p := range known.holders {
@@ -245,6 +284,7 @@ func (s *Server) sendDenials() {
 
 // reviewSuspects runs one step of a pass, and reports whether another is due.
 func (s *Server) reviewSuspects(now fabric.Instant) (hasWork bool) {
+	s.releaseDenials(now)
 	set, interval := &s.suspects, reviewInterval+time.Duration(len(s.suspects.queue))*reviewDelay
 	if !s.HasSuspects() {
 		s.isReadinessDue, set.hasOwnRecords, interval = s.isReadinessDue || set.hasOwnRecords, false, idleReviewInterval
@@ -291,14 +331,18 @@ func (s *Server) reviewSuspects(now fabric.Instant) (hasWork bool) {
 // applyVerdict reports whether known is decided.
 func (s *Server) applyVerdict(now fabric.Instant, known *suspicion) (isDecided bool) {
 	record := known.record
-	relation, rack := record.compareWith(s.GetTable(record.getKey().VNI)), s.racks[record.getRack()]
-	isAnswerable := rack.dueAt != 0 && record.isAnnounced() && !known.origin.IsBackup && !known.needsTombstone
+	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
+	relation := record.compareWith(segment)
+	isAnswerable := rack.dueAt != 0 && record.isAnnounced() && !known.origin.IsBackup && !known.isHolderCurrent
 	isAnswered := known.hasReachedAll && now.Sub(known.repeatedAt) >= inquiryTime
 	switch {
 	case relation == relationHeld || relation == relationSuccessor:
-	case s.hasEvidence(record, known.origin) || record.isAnnounced() && s.host.IsRackRetired(record.getRack()),
-		isAnswerable && isAnswered && rack.answeredAt >= known.askedAt.Add(denialTime):
+	case s.getHistory().provesWithdrawal(segment, record, known.origin.Held) || record.isAnnounced() && s.host.IsRackRetired(record.getRack()):
 		s.applyDenial(now, record)
+		return true
+	case s.hasRackDenied(record, known.origin) || isAnswerable && isAnswered && rack.answeredAt >= known.askedAt.Add(denialTime):
+		s.suspects.remove(known)
+		s.deferDenial(known)
 		return true
 	case isAnswerable:
 		return false
@@ -331,12 +375,9 @@ func (s *Server) precedesLoss(origin wire.Origin, record suspect) bool {
 	return heldAt.Add(s.config.TombstoneRetention) < lostAt
 }
 
-// hasEvidence reports whether this table has had record and lacks it, or its rack has denied it and cannot be asked again.
-func (s *Server) hasEvidence(record suspect, origin wire.Origin) bool {
+// hasRackDenied reports whether the rack of record has had a link since that was held, and has none now.
+func (s *Server) hasRackDenied(record suspect, origin wire.Origin) bool {
 	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
-	if s.getHistory().provesWithdrawal(segment, record, origin.Held) {
-		return true
-	}
 	return rack.dueAt == 0 && rack.answeredAt != 0 && record.isAnnounced() && !origin.IsBackup && record.compareWith(segment) == relationAbsent &&
 		s.host.ReadClock(rack.answeredAt) >= max(origin.Held.Start, origin.Held.End, record.getClaimTime()).Add(denialTime)
 }

@@ -142,8 +142,9 @@ type outcome struct{ hasAddress, hasBinding bool }
 func (f *serverFixture) requireOutcome(expected outcome) {
 	f.Helper()
 	var actual outcome
-	_, actual.hasAddress = f.server.GetAddress(newAddress(0, 0).Key)
-	_, actual.hasBinding = f.server.GetBinding(newBinding(0).BindingKey)
+	address, _ := f.server.GetAddress(newAddress(0, 0).Key)
+	binding, isKnown := f.server.GetBinding(newBinding(0).BindingKey)
+	actual.hasAddress, actual.hasBinding = address.Location() != fabric.NoRack, isKnown && !binding.IsWithdrawn()
 	if actual != expected || f.server.HasSuspects() {
 		f.Errorf("got %+v, expected %+v; a suspect is undecided: %t", actual, expected, f.server.HasSuspects())
 	}
@@ -191,6 +192,9 @@ func TestVerdictOnTheOldRecordsOfTheOwnDisk(t *testing.T) {
 func newServingFixture(t *testing.T) *serverFixture {
 	stored := newHistory(fabric.Timestamp(testStart)-1, oldClaim-1, oldClaim+1)
 	f := newServerFixture(t, node.StoreMetadata{Retention: node.Retention{VerifiedAt: stored.verifiedAt, Horizon: testFloor, Gaps: stored.gaps}}, wire.Records{})
+	f.connect(f.neighbor, 1)
+	f.send(f.neighbor, &wire.Progress{Floor: testFloor, HasHeardSwitches: true})
+	f.neighbor.peer.CloseSession(f.now)
 	f.neighbor.peer.SetAbsence(f.now, readiness.Absence{IsSilent: true})
 	f.connect(f.client, 1)
 	f.runFor(time.Second)
@@ -266,6 +270,31 @@ func TestRackThatHasLongHadALinkGetsTimeToAnswer(t *testing.T) {
 	f.runFor(time.Second)
 	if f.requireOutcome(outcome{true, true}); f.client.deniedCount != 0 {
 		t.Errorf("%d records are denied, expected none", f.client.deniedCount)
+	}
+}
+
+func TestRecordThatARackHasDeniedDoesNotReturnFromACurrentTable(t *testing.T) {
+	f, records := newServingFixture(t), newOldRecords()
+	f.isLinked = true
+	f.send(f.client, &wire.Suspects{Records: records})
+	f.runFor(2 * time.Second)
+	f.connect(f.neighbor, 1)
+	f.send(f.neighbor, &wire.Addresses{IsBulk: true, Records: records.Addresses})
+	f.requireOutcome(outcome{hasBinding: true})
+}
+
+func TestHolderLearnsOfARacksDenialOnceEverySwitchIsHeard(t *testing.T) {
+	f := newServingFixture(t)
+	f.connect(f.neighbor, 1)
+	f.send(f.neighbor, &wire.Progress{Floor: testFloor})
+	f.isLinked = true
+	f.send(f.client, &wire.Suspects{Records: wire.Records{Addresses: newOldRecords().Addresses}})
+	for expected, hasHeardSwitches := range []bool{false, true} {
+		f.send(f.neighbor, &wire.Progress{Floor: testFloor, HasHeardSwitches: hasHeardSwitches})
+		f.runFor(5 * time.Second)
+		if f.requireOutcome(outcome{}); f.client.deniedCount != expected {
+			t.Errorf("with HasHeardSwitches %t, %d records are denied, expected %d", hasHeardSwitches, f.client.deniedCount, expected)
+		}
 	}
 }
 
