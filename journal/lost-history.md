@@ -1,5 +1,7 @@
 # Recovery after every current table is lost
 
+The rules below on suspect records are those of 0.3. [Evidence](collection-evidence.md) has replaced them.
+
 ## Problem
 
 At 6121bdd, 69 of 24,000 `dense` seeds had a wrong answer, and about 40 of those had one cause. Every reflector has an empty or old disk, and some switch states a floor. No table is verified beyond it,
