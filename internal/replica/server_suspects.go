@@ -116,15 +116,18 @@ func (p *Peer) judgeSuspects(now fabric.Instant, message *wire.Suspects) {
 	for record := range listSuspects(&message.Records) {
 		key := record.getKey()
 		segment := s.GetTable(key.VNI)
-		relation := record.compareWith(segment)
+		relation, denied := record.compareWith(segment), s.denied[key]
 		switch {
 		case p.session == nil || relation.isCurrent():
 		case s.getHistory().provesWithdrawal(segment, record, message.Held):
 			record.appendTo(&p.denial.Records)
 			s.applyDenial(now, record)
+		case relation == relationAbsent && denied != nil && denied.record.getClaimTime() >= record.getClaimTime():
+			// Each round gets the suspects again, and would wait for the rack again.
+			denied.addHolder(p)
 		case !p.AcceptsCopies(key.VNI):
 			// This table has merged or suspected every record of the switch since a reflector was last absent.
-			if known := cmp.Or(s.suspects.byKey[key], s.denied[key]); known != nil {
+			if known := s.suspects.byKey[key]; known != nil {
 				known.addHolder(p)
 			} else {
 				record.appendTo(&p.denial.Records)

@@ -292,6 +292,9 @@ func TestHolderLearnsOfARacksDenialOnceEverySwitchIsHeard(t *testing.T) {
 	for expected, hasHeardSwitches := range []bool{false, true} {
 		f.send(f.neighbor, &wire.Progress{Floor: testFloor, HasHeardSwitches: hasHeardSwitches})
 		f.runFor(5 * time.Second)
+		if !hasHeardSwitches {
+			f.send(f.client, &wire.Suspects{Records: wire.Records{Addresses: newOldRecords().Addresses}})
+		}
 		if f.requireOutcome(outcome{}); f.client.deniedCount != expected {
 			t.Errorf("with HasHeardSwitches %t, %d records are denied, expected %d", hasHeardSwitches, f.client.deniedCount, expected)
 		}
