@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/testtier"
@@ -20,7 +21,7 @@ import (
 const maxWorkRatio = 2
 
 // work is what the switches have spent on changes.
-type work struct{ routeCount, linkMessageCount, noticeCount int }
+type work struct{ routeCount, linkMessageCount, noticeCount, announcingFrameCount int }
 
 // linkCounter counts the ARP frames, announcements and notices that a node receives on its links.
 type linkCounter struct {
@@ -36,6 +37,9 @@ func (c linkCounter) HandleDatagram(now fabric.Instant, channel node.Channel, fr
 		}
 		if decoded.Kind == packet.KindSilence && decoded.Silence.Location != packet.LocationUnstated {
 			c.total.noticeCount++
+		}
+		if decoded.Kind == packet.KindLinkFrame && decoded.Presence.Announcement != 0 {
+			c.total.announcingFrameCount++
 		}
 		c.total.linkMessageCount += len(decoded.Announcements)
 	}
@@ -101,5 +105,25 @@ func TestWorkPerChangeDoesNotRiseWithTheBacklog(t *testing.T) {
 				t.Errorf("expected at most %d times the work without a backlog", maxWorkRatio)
 			}
 		})
+	}
+}
+
+// A false detection looks like this to both ends.
+func TestBriefLinkFailuresWithDeparturesAnnounceNoOtherVM(t *testing.T) {
+	t.Parallel()
+	s := startScriptWithIdleVMs(t)
+	readWork := s.countWork()
+	for index, target := range []topology.Node{s.layout.Switches[0], s.layout.Switches[2]} {
+		repair := s.addCondition(conditions.Fault{Kind: conditions.LinkBlackhole, Links: []conditions.Link{{Rack: rackA, Switch: target.RouterID}}})
+		s.runFor(250 * time.Millisecond)
+		moved := newVM(100, 4*index, false)
+		s.moveVM(moved, rackA, rackB)
+		s.waitForLocation(moveDeadline, moved, rackB, target)
+		s.runFor(100 * time.Millisecond)
+		repair()
+		s.runFor(time.Second)
+	}
+	if count, limit := readWork().announcingFrameCount, idleVMCount/100; count > limit {
+		t.Errorf("two moves during two link failures caused %d announcements, expected at most %d", count, limit)
 	}
 }

@@ -1,0 +1,69 @@
+# Admission control, and retries that do not grow with the backlog
+
+## Problem
+
+At d932909 a backlog sustained itself. `scenarios/load/evacuation-collapse.yaml` moves 70,000 VMs at once on 3 cores, and ended 45 s later with 1.06 million final mismatches.
+A switch repeated each reclaim every 800 ms and discarded the answer to an earlier round, so no task could end once the rack's queue exceeded that. Every unanswered change was announced again each second.
+Each end of a lease probed and advertised every unacknowledged route again, and a false detection made a rack announce all its VMs.
+
+`docs/protocol.md`, "Admission", has the rules that replace this.
+
+## Measurements
+
+Real processes ran on 3 cores of a 32-core VM whose other cores were saturated. Equal runs there differ by up to 70%, and the prototype below, which an idle machine had run in 6.3 s, took 13 to 17 s.
+So these figures show collapse or its absence, and no difference under a factor of 2. Each is one run. Where the load lasted 20 s instead of 40, a recovery of over 21 s leaves final mismatches without being a collapse.
+
+| evacuation, each on top of the last | `recovery_s` | what the counters showed |
+|---|---|---|
+| d932909 | not after 54 | |
+| a prototype: one window of 1,024 per process, freed by the verdict | 12.8, 17.2 | moves wait for disks: 939 late in `window-during-full-disks.yaml` |
+| a window per rack, receipts, late answers count, backoff of notices | 19, 23.5, not after 42 | the burst stalls the rack process, all links fail, and 52,000 repeats of idle VMs take most of the routes |
+| reclaims wait for a link that has just failed; bulk yields to a backlog; retries follow the return time (c9634719) | 15.3 | no rack announces all VMs; 5 probes per move are most of the rack's input |
+| one notice before any probe; the queue of repeats (32ae3992) | 13.9, 17.0, 21.4, 23.3 | no reclaim probe, and 4 to 5 routes per move. The rack process gets 16% of a core, and return times are about 1 s |
+
+| other runs | c9634719 | 32ae3992 |
+|---|---|---|
+| `reflector-outage-backlog.yaml` | not recovered after 38 s, 2.1 million final mismatches | 15.7 s, no mismatch, 10 late failovers of about 0.7 s just after the return |
+| `sustained-overload.yaml`, about 6 times that machine's capacity | | converged; the longest move took 39 s; 276 late broadcasts |
+
+The first cell was the surprise. Changes return during a recovery, as they must, so they leave the window but get no verdict. 56,000 of them were repeated each second, which starved the recovery, and each
+end of a lease probed them all again. Hence the queue of repeats, and a switch that leaves its returned routes to the rack.
+
+`TestWorkPerChangeDoesNotRiseWithTheBacklog` counts in the simulator, which has no such noise. The figures are routes and link messages per move, and the test allows twice the first row.
+
+| | d932909 | 32ae3992 |
+|---|---|---|
+| 100 moves | 2.2, 19.4 | 2.2, 14.8 |
+| 10,000 moves | 4.9, 28.2 | 3.0, 16.6 |
+| with full disks for 30 s | 2.7, 79.1 | 2.3, 18.1 |
+| with the reflectors paused for 20 s | 4.9, 110.3 | 2.6, 18.4 |
+
+With the pause, the link messages were 38.4 until a rack without reflectors used the queue of repeats too.
+Waiting for a link that has just failed cuts the announcements after two brief failures from 503 to under 20 (`TestBriefLinkFailuresWithDeparturesAnnounceNoOtherVM`).
+
+## Options
+
+| question | chosen | rejected |
+|---|---|---|
+| where the window is | in the rack, where a waiting change costs nothing | in the switch: the rack would still repeat every waiting change |
+| its scope | per rack, with a share of the process's slots | per process: a cut-off rack would take all slots. Per rack alone: 3,000 windows bound nothing on one machine |
+| what frees a slot | a receipt, which is a flag of a verdict entry. A switch sends it only to a rack that has offered to decode it | the verdict, which waits for two disks |
+| real guests | their own frames still make a switch learn them | holding a guest's frames would drop its traffic |
+
+## What failed
+
+- **Lowering the limit to 2 when slots time out without a reflector.** Two saved scenarios had late moves: one switch of the rack had a reflector, but not the best link.
+- **A limit of 2 after any late return.** A lossy path to the reflectors then stalled a rack for 3 s (`new-session-without-exchange.yaml`, dense seed 110000964). It now needs a saturated host and over 32 waiting changes.
+- **Every urgent announcement through the window** (c9634719). After a link failure a switch rejects each configured VM once, and new addresses of a burst are not returned. A recovery then served 12,250 of a rack's
+  20,000 addresses (`k15`). One cold start of three at full size took 483 s, probably for the same reason. Corrections and configured VMs now need no slot.
+- **A limit that never falls below 32:** 23 s, with return times of 1.5 s instead of 1 s.
+- **Admitting a backlog in batches,** so that changes share datagrams: 14.5 s, against 13.9 s in the next run without it.
+- **Delaying a switch's waiting probes by one BFD interval,** so that the rack's own announcement comes first: the probes after a pause did not fall.
+  Ending a task when its rack says that the VM is gone cut their mean from 2,422 to 1,899 a second.
+
+## Open
+
+- Recovery within 8 s, and overload with late moves alone, are not shown. The late failovers and broadcasts above are untraced; they fall into the period in which the host is saturated.
+- A stall of a rack process for over 1 s still makes its racks announce all VMs, behind the changes. Without reflectors, those announcements are repeated each second.
+- New addresses beyond the reflectors' creation rate are not returned, so their slots wait for the verdict or the timeout.
+- A host that loses a quarter of its CPU time was not measured again.
