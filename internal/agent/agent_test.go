@@ -205,6 +205,24 @@ func TestStalledDiskDelaysNoGuestAndNoDeviceCheck(t *testing.T) {
 	})
 }
 
+func TestExitOnStalledDiskTakesOneTimeout(t *testing.T) {
+	runWithMachine(t, func(machine *testMachine) {
+		arriving := newVM(1)
+		arriving.TAP, arriving.IsInactive = "tap1", true
+		device := machine.devices.CreateDevice(arriving.TAP, func([]byte) {})
+		machine.restartProcess()
+		machine.requireNoError(callAgent(machine, (*agent.Agent).AttachVM, arriving))
+		machine.disk.SetFault(agenttest.Frozen, 0)
+		device.SendFrame(machine.getNow(), packet.AppendRARP(nil, arriving.MAC))
+		machine.runFor(0)
+		startedAt := time.Now()
+		machine.process.Stop()
+		if machine.process = nil; time.Since(startedAt) > vmstore.Timeout {
+			t.Errorf("the exit took %v, expected at most %v", time.Since(startedAt), vmstore.Timeout)
+		}
+	})
+}
+
 func TestEntryOfVMsIsImportedWhenItAppears(t *testing.T) {
 	runWithMachine(t, func(machine *testMachine) {
 		staying, leaving, later := newVM(1), newVM(2), newVM(3)

@@ -64,8 +64,7 @@ func (agent *Agent) CheckRestart() error {
 // Close runs after the loop has stopped. It waits for the disk no longer than a call does.
 func (agent *Agent) Close() {
 	agent.stopWorkers()
-	agent.locks.all.Lock()
-	defer agent.locks.all.Unlock()
+	defer agent.locks.lockAll()()
 	agent.endDeletions(agent.getNow())
 	for name, attached := range agent.attachments {
 		if attached.heldFrames != nil {

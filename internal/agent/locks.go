@@ -12,14 +12,36 @@ import (
 type vmLocks struct {
 	mutex  sync.Mutex
 	byName map[admin.VMName]*vmLock
-	// all is held for reading with each VM's lock, and for writing at shutdown.
-	all sync.RWMutex
+	// idle is set while lockAll waits for byName to become empty. Unlike a wait for a mutex, one for a channel lets
+	// the clock of testing/synctest advance.
+	idle chan struct{}
+	// reopened is set by lockAll, and closed by its unlock.
+	reopened chan struct{}
 }
 
 type vmLock struct {
 	// semaphore has an element while the lock is held.
 	semaphore chan struct{}
 	userCount int
+}
+
+// lockAll takes the lock of every VM. It must be called at most once.
+func (locks *vmLocks) lockAll() (unlock func()) {
+	idle, reopened := make(chan struct{}), make(chan struct{})
+	locks.mutex.Lock()
+	locks.idle, locks.reopened = idle, reopened
+	locks.signalIdle()
+	locks.mutex.Unlock()
+	<-idle
+	return func() { close(reopened) }
+}
+
+// signalIdle needs mutex.
+func (locks *vmLocks) signalIdle() {
+	if locks.idle != nil && len(locks.byName) == 0 {
+		close(locks.idle)
+		locks.idle = nil
+	}
 }
 
 func (locks *vmLocks) lockVM(name admin.VMName) (unlock func()) {
@@ -30,8 +52,12 @@ func (locks *vmLocks) lockVM(name admin.VMName) (unlock func()) {
 
 // lockVMContext fails if ctx ends while another caller holds the lock.
 func (locks *vmLocks) lockVMContext(ctx context.Context, name admin.VMName) (unlock func(), err error) {
-	locks.all.RLock()
 	locks.mutex.Lock()
+	if reopened := locks.reopened; reopened != nil {
+		locks.mutex.Unlock()
+		<-reopened
+		locks.mutex.Lock()
+	}
 	if locks.byName == nil {
 		locks.byName = map[admin.VMName]*vmLock{}
 	}
@@ -47,8 +73,8 @@ func (locks *vmLocks) lockVMContext(ctx context.Context, name admin.VMName) (unl
 		if lock.userCount--; lock.userCount == 0 {
 			delete(locks.byName, name)
 		}
+		locks.signalIdle()
 		locks.mutex.Unlock()
-		locks.all.RUnlock()
 	}
 	unlock = func() {
 		<-lock.semaphore
