@@ -83,6 +83,15 @@ The first 3,000 seeds had 4 failures:
   No store can prevent that, because the number arrives after the call. A restored VM now recognizes a version of its own rack that has the time of its claim. Ignoring the time would let an old copy of a store revive a deleted VM.
 - 1 was the model's: an activation by RARP is also lost by a crash within the second after a disk fault, before the write is repeated. The guest's next frame restores it.
 
+One later seed hung: the exit waited for a mutex, during which the clock of a bubble stands still. It now waits on a channel. Then the seeds 201,000 to 210,999 passed.
+
+## Open
+
+A tester (a model) has reported two faults, for which no fix was tried:
+
+- If the disk is already full at the first start after an upgrade, the store has no reserve, so each `detach` fails. 0.3 accepted it.
+- Two rack processes with the same `listen`, in different network namespaces, and one configuration directory get the same default `data_dir`.
+
 ## Wrong guesses
 
 - No script was expected to depend on the state directory. Twelve deleted all of it to lose the reflectors' stores, and one then missed its VMs. No single directory survives that, a reboot, and yet not a redeployment, so they now delete only the reflectors' stores.
