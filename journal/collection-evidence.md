@@ -21,7 +21,15 @@ The rule is now: time may cause a wait, and a live record leaves a table only on
 0.3 has 0 wrong and 24 late runs in those 400 seeds. The prototype of version vectors is in commit 1ef0f932, as two patches for 0.3. It would need the suspects too, for that script, so it replaces only the gaps.
 Neither design is smaller than the repairs that it replaces. What the new one gains is one place of decision: a switch no longer judges an absence.
 
-In 700 fresh dense seeds (310000000 on), 1 had a wrong answer, of the kind below, and 18 a missed deadline.
+With gaps, five of the six scenarios and both seeds pass in 30 streams. The sixth is late in 3.
+
+| fresh dense seeds | wrong | late | the commit before this design |
+|---|---|---|---|
+| 310000000, 700 seeds | 1: 310000646, a deleted address that returns | 18 | not run |
+| 320000000, 600 seeds | 2: 320000414, the same; 320000283, a skipped source | 26 | 320000283 wrong, and 31 late |
+| 330000000, 400 seeds with a retention of 1.5 s | 1: 330000349 | 18 | not run; that seed is only late |
+
+So the design keeps the only copies, and pays with a deleted address in about 1 of 650 dense runs. In 330000349 a rack denies a VM that has moved, and the reflector serves 7 ms before the route of a rack whose link has just returned.
 
 ## What each rule gained
 
@@ -51,7 +59,7 @@ The first build had gaps, and kept every record without evidence whose rack had 
 In one history the restarted reflector had acknowledged the record alone, and its disk is old. In the other its disk is intact, and the record was deleted and collected.
 Every node in reach has the same state in both, because an old disk looks like a current one and a collected tombstone leaves nothing. Guarantee 4 requires the record in the first, so it returns in the second, until its rack answers or it ages out.
 An old disk is such a holder too. The explorer has no racks, so its oracle accepts that return after any restart of a reflector (`forgetDeletion`).
-The window is narrow: the holder must have had the record only within a gap, or the tables that had it must be out of reach. Seeds: 310000646, and 300000028 with a retention of 1.5 s.
+The window is narrow: the holder must have had the record only within a gap, or the tables that had it must be out of reach. In 310000646 and 320000414 every disk is old, and a switch with the evidence returns after the verdict. In 300000028, with a retention of 1.5 s, the holder had the record only within a gap.
 
 Two changes would narrow it, and neither was tried. A switch that returns with evidence could refuse such a record instead of trusting the reflector. And the racks' answers could be stored.
 
