@@ -47,6 +47,9 @@ An absent reflector's records from the last hour then outrank those. Racks that 
 The attempt left the switches' earlier lag out of a starting reflector's bound, and the script passed. But each start takes a lower bound of fabric time, so the sum is a real error.
 With four restarts behind 120 ms of one-way delay, in a partition with racing moves between the sites, 60 of 60 seeds then had `stale_overrides`, against none.
 
+That scenario also showed a wrong answer of 0.3's rule: after eight restarts the sum exceeds the limit of the lag, 450 ms, and 12 of 12 streams misordered moves. A switch now keeps its own lower bound
+through such restarts, so the real loss no longer adds up, and none of 12 does (`TestRepeatedRestartsOfAReflectorMisorderNoMove`). The upper bound still grows, so the script's move is as late as before.
+
 ## Not resolved: a late join in `deletion-with-revision-1.yaml`
 
 The wrong answer that named the scenario is fixed. In 2 of 100 streams, and none of the first 30, a restarted switch's join takes over 1 s. In stream 44 two reflectors restart from old disks during it,

@@ -125,7 +125,7 @@ type Clock struct {
 	ceiling       time.Duration
 	hasBounds     bool
 	isEstablished bool
-	// held is the time that a restarted switch has from its racks.
+	// held is the time that a switch has from its racks, or from before a step back.
 	held Holdover
 	// isConfirmed means that no unreached reflector can have an independent clock.
 	isConfirmed bool
@@ -234,8 +234,14 @@ func (c *Clock) Follow(estimate *Estimate) {
 }
 
 // MarkUnsampled follows the end of a switch's last sampled session. Every reflector may restart from a lower bound of
-// fabric time before the next sample, which leaves this clock ahead.
-func (c *Clock) MarkUnsampled() { c.mayBeAhead = true }
+// fabric time before the next sample, which leaves this clock ahead. It keeps its own lower bound, so that the losses of
+// several such restarts do not add up.
+func (c *Clock) MarkUnsampled(now fabric.Instant) {
+	if c.mayBeAhead = true; c.isEstablished {
+		earliest, _ := c.ReadBounds(now)
+		c.held.Add(now, earliest)
+	}
+}
 
 // Align corrects a reflector's clock by an established reflector's, and returns the step. Reflectors
 // converge on the latest of their clocks.

@@ -150,7 +150,7 @@ func TestUnsampledClockWaitsOutAStepBack(t *testing.T) {
 	local.SetProvisional(false)
 	addSamples(estimate, start, time.Millisecond, time.Millisecond, local.Follow)
 	expectedLatest, expectedPassedAt := local.ReadLatest(start, 0)
-	local.MarkUnsampled()
+	local.MarkUnsampled(start)
 	if latest, passedAt := local.ReadLatest(start, 0); latest != expectedLatest || passedAt != expectedPassedAt.Add(maxWallClockError) {
 		t.Errorf("the number has risen by %d and the wait by %v, expected 0 and %v", latest-expectedLatest, passedAt.Sub(expectedPassedAt), maxWallClockError)
 	}
