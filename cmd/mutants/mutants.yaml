@@ -351,12 +351,41 @@
   new: "latest.Add(now.Sub(passedAt))"
   focus: aging
   violation: lost_addresses
+- name: stay-of-a-guest-lasts-until-its-detach
+  file: internal/rack/silence.go
+  old: "if stay.lastsUntilDeletion {"
+  new: "if true {"
+  test: internal/rack TestStayOfGuestEndsBeforeItsLastFrame
+- name: returned-rack-loses-a-hosted-vm
+  file: internal/edge/learning/silence.go
+  old: "t.hasExpired && !p.Silence.IsAbsent"
+  new: "false"
+  test: internal/edge TestReturnedRackDeniesAbsentVMAtOnce
+- name: removal-withdraws-a-rack-that-has-not-expired
+  file: internal/reflector/unattached.go
+  old: "r.addresses.expired.Contains(rack) && r.isEveryLinkRemoved(rack)"
+  new: "r.isEveryLinkRemoved(rack)"
+  test: internal/reflector TestOnlyTheRemovalOfAnExpiredRackWithdrawsItsAddresses
+- name: expiry-withdraws-a-rack-that-has-a-link
+  file: internal/reflector/unattached.go
+  old: "r.addresses.expired.Contains(rack) && r.isEveryLinkRemoved(rack)"
+  new: "r.addresses.expired.Contains(rack)"
+  test: internal/reflector TestOnlyTheRemovalOfAnExpiredRackWithdrawsItsAddresses
+- name: link-of-an-unheard-switch-is-forgotten
+  file: internal/edge/feeds/stalelinks.go
+  old: "case !fabric.ContainsSorted(heard, link.Switch):"
+  new: "case false:"
+  test: internal/edge TestLinkThatItsHeardSwitchLacksIsForgotten
+- name: link-is-forgotten-before-the-records-arrive
+  file: internal/edge/feeds/stalelinks.go
+  old: "if stale.isComparing {"
+  new: "if false {"
+  test: internal/edge TestLinkThatItsHeardSwitchLacksIsForgotten
 - name: any-returning-rack-denies-at-once
   file: internal/edge/learning/expiry.go
   old: "if isExpired {"
   new: "if true {"
-  focus: aging
-  violation: lost_addresses
+  test: internal/edge TestAbsentVMHasItsTimeoutAfterAShortOutage
 - name: restarted-switch-answers-without-routes
   file: internal/replica/server_stream.go
   old: "marker.NeedsRoutes = p.server.NeedsRoutes()"
