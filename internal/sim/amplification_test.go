@@ -146,14 +146,14 @@ func TestPauseOfReflectorsDoesNotMultiplyProbes(t *testing.T) {
 			load: {duration: 20s, moves_per_second: 400, racing_moves: 0.05}}`, *scriptSeed))
 		s.underlay.datagramInterval = time.Second / 100_000
 		readWork := s.countWork()
-		countProbes := func() int { return s.countProbes() + readWork().noticeCount }
+		// A notice that finds its VM gone replaces two probes, before the pause as after it.
+		countProbes := func() int { return s.countProbes() + 2*readWork().noticeCount }
 		s.startLoad()
 		s.runFor(4 * time.Second)
-		initialCount, initialNoticeCount := countProbes(), readWork().noticeCount
+		initialCount := countProbes()
 		s.runFor(2 * time.Second)
 		pausedCount := countProbes()
-		// A notice that finds its VM gone replaces two probes, which the limits still allow for.
-		steadyRate, peakRate := float64(pausedCount-initialCount+readWork().noticeCount-initialNoticeCount)/2, 0.0
+		steadyRate, peakRate := float64(pausedCount-initialCount)/2, 0.0
 		s.pauseNodes(pause, s.layout.Reflectors...)
 		for range recoveryTime / window {
 			previousCount := countProbes()
