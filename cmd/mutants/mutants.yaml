@@ -339,6 +339,12 @@
   old: "(!isKnown || record.Supersedes(&current))"
   new: "!isKnown"
   explore: TestAfterSetup/repeated-deletion
+- name: rack-expires-early
+  file: internal/edge/learning/expiry.go
+  old: ">= learner.Config.AddressTimeout+PropagationTime"
+  new: ">= learner.Config.AddressTimeout/4"
+  focus: aging
+  violation: lost_addresses
 - name: timeout-keeps-the-known-number
   file: internal/edge/learning/aging.go
   old: "if stayEnd > max(fabric.Timestamp(record.Sequence), record.Revision) {"

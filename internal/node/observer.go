@@ -14,6 +14,8 @@ type Observer interface {
 	// ObserveNextHop reports that a switch starts or stops using an attachment for unicast,
 	// its own attachments included.
 	ObserveNextHop(now fabric.Instant, rack fabric.RackID, nextHop fabric.RouterID, isUsed bool)
+	// ObserveExpiry reports that a switch starts or stops presenting the addresses of rack as timed out. They stay in its table.
+	ObserveExpiry(now fabric.Instant, rack fabric.RackID, isExpired bool)
 	// ObserveServing reports that a reflector is caught up or catching up again, or that a switch
 	// has or has lost a synchronized reflector.
 	ObserveServing(now fabric.Instant, isServing bool)
@@ -136,6 +138,7 @@ func (NopObserver) ObserveAddress(fabric.Instant, fabric.Key, fabric.RackID)    
 func (NopObserver) ObserveSegment(fabric.Instant, fabric.VNI, SegmentState)             {}
 func (NopObserver) ObserveNextHop(fabric.Instant, fabric.RackID, fabric.RouterID, bool) {}
 func (NopObserver) ObserveServing(fabric.Instant, bool)                                 {}
+func (NopObserver) ObserveExpiry(fabric.Instant, fabric.RackID, bool)                   {}
 func (NopObserver) ObserveDetection(fabric.Instant, Detection)                          {}
 func (NopObserver) ObserveConfirmation(fabric.Instant, fabric.Key, fabric.RackID)       {}
 func (NopObserver) ObserveAdvertisement(fabric.Instant, *fabric.Address)                {}

@@ -70,6 +70,10 @@ func (o retimingObserver) ObserveServing(_ fabric.Instant, isServing bool) {
 	o.next.ObserveServing(*o.now, isServing)
 }
 
+func (o retimingObserver) ObserveExpiry(_ fabric.Instant, rack fabric.RackID, isExpired bool) {
+	o.next.ObserveExpiry(*o.now, rack, isExpired)
+}
+
 func (o retimingObserver) ObserveDetection(_ fabric.Instant, detection node.Detection) {
 	o.next.ObserveDetection(*o.now, detection)
 }

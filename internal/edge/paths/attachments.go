@@ -57,7 +57,7 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 		s.onLocalAttachment(rack.ID)
 	}
 	m.sequence, m.state, m.isUntested, m.isExpired, m.isOutdated = record.Sequence, record.State, record.IsUntested, record.IsExpired, false
-	s.topology.updateExpiry(rack)
+	s.updateExpiry(now, rack)
 	if record.Sequence >= r.endpointSequence {
 		r.Endpoint, r.endpointSequence = record.Endpoint, record.Sequence
 	}
@@ -92,7 +92,7 @@ func (s *Selector) deleteMember(now fabric.Instant, rack *Rack, index int) {
 	m.state, m.remote.racks = fabric.LinkDown, slices.DeleteFunc(m.remote.racks, func(other *Rack) bool { return other == rack })
 	s.updateNextHops(now, rack)
 	rack.members = slices.Delete(rack.members, index, index+1)
-	s.topology.updateExpiry(rack)
+	s.updateExpiry(now, rack)
 }
 
 // forgetRemoval reports whether record, of a link that is no member of its rack, supersedes any removal of that link.

@@ -23,10 +23,12 @@ func (rack *Rack) listLinks(own *fabric.Attachment) iter.Seq[fabric.Attachment] 
 	}
 }
 
-func (t *topology) updateExpiry(rack *Rack) {
+func (s *Selector) updateExpiry(now fabric.Instant, rack *Rack) {
+	t := &s.topology
 	mayBeExpired := t.expired.Contains(rack.ID) || slices.ContainsFunc(rack.members, func(m member) bool { return m.isExpired })
 	if mayBeExpired && t.expired.Update(rack.ID, rack.listLinks(nil)) {
 		t.expiryVersion++
+		s.Observer.ObserveExpiry(now, rack.ID, t.expired.Contains(rack.ID))
 	}
 }
 

@@ -21,7 +21,7 @@ type incarnation struct {
 	checkpointCount                 int
 	firstCheckpoint, lastCheckpoint fabric.Instant
 	lastRecordAt                    fabric.Instant
-	detections                      []history.Record
+	detections, expiries            []history.Record
 	// routes holds the confirmations, advertisements and acknowledgements.
 	routes []routeRecord
 	sent   []packet
@@ -114,6 +114,8 @@ func (c *checker) scanLog(process *incarnation) error {
 			process.firstCheckpoint, process.lastCheckpoint = cmp.Or(process.firstCheckpoint, record.Time), record.Time
 		case history.KindDetection:
 			process.detections = append(process.detections, *record)
+		case history.KindExpiry:
+			process.expiries = append(process.expiries, *record)
 		case history.KindConfirmation, history.KindAdvertisement, history.KindAcknowledgement:
 			if index, isKnown := c.findVM(record.Key); isKnown {
 				process.routes = append(process.routes, routeRecord{record.Time, index, record.RouteID, record.Rack, record.Kind, record.Flag})

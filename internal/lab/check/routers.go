@@ -56,6 +56,7 @@ func (w *worker) checkRouter(r *router) {
 		return
 	}
 	c.checkWithdrawals()
+	c.checkExpiries()
 	c.checkIsolatedAdvertisements()
 	for index := range c.forwarding.packetRecords {
 		switch record := &c.forwarding.packetRecords[index]; record.Kind {

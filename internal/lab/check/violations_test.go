@@ -280,7 +280,7 @@ var tableCases = []violationCase{
 
 func TestEachViolationFiresAlone(t *testing.T) {
 	untested := report.New().Violations
-	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases, excuseCases, attributionCases, restartCases, acceptanceCases, chainCases) {
+	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases, excuseCases, attributionCases, restartCases, acceptanceCases, chainCases, expiryCases) {
 		delete(untested, current.violation)
 		t.Run(current.name, func(t *testing.T) {
 			clean, broken := newScript(), newScript()

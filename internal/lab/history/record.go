@@ -53,6 +53,8 @@ const (
 	KindServing
 	// KindNextHop sets Rack, Node, and Flag to 1 if the attachment is used.
 	KindNextHop
+	// KindExpiry sets Rack, and Flag to 1 if its addresses are presented as timed out.
+	KindExpiry
 	// KindDetection sets Rack, Node, and Flag to a node.DetectionKind.
 	KindDetection
 	// KindSegmentDigest sets Key.VNI, Digest, and Flag to a node.SegmentState.
