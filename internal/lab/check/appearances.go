@@ -79,5 +79,5 @@ func (c *routerCheck) hasPassedBeforeDetection(sent routeMessage, accepted *acce
 	output := c.physical.current.getNetwork(sent.Time).routers[sent.sender.index]
 	isOpen := output.loss < 1 && !c.isPartitionBlocking(sent.sender, accepted.receiver, sent.Time) && accepted.receiver.findLastStart(accepted.at).start <= sent.Time
 	transit := interval{sent.Time, sent.Time.Add(detectionAllowance + output.delay)}
-	return isOpen && (transit.contains(accepted.at) || c.wasPaused(accepted.receiver, transit))
+	return isOpen && (transit.contains(accepted.at) || c.wasPaused(accepted.receiver, interval{sent.Time, span.start.Add(detectionAllowance)}))
 }
