@@ -23,6 +23,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
+| One late move under dense faults, not traced | `timeout-arrives-after-rack-returns` | |
 | Every reflector has lost its table | `known/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
 

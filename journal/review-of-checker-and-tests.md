@@ -29,6 +29,6 @@ and ran 28 scenarios, among them each that had left `journal/open` by then, unde
 | `TestOneMACAliveOnTwoRacks` | slightly weaker: 20 s to 60 s may use what the first 20 s have left of their limit. The total is the same, and a third window is new |
 | `TestIsolatedReflectorIsNoSource`, `TestRemovedRackLeavesNoRecord`, the fixture of `locate_test.go` | a case for 0.2 is gone; renamed; its reflectors now report lost sessions. The assertions are the same |
 | `discarded-disk-serves-before-the-rack-announces` | **had left `journal/open` with `late_moves` in 3 of 30 streams.** It is listed again |
-| `timeout-arrives-after-rack-returns` | its `lost_addresses` are gone, but **it had `late_moves=1` in streams 3, 10, 15, 20 and 28.** The regression test runs only stream 0 |
+| `timeout-arrives-after-rack-returns` | its `lost_addresses` are gone, but **it had `late_moves=1` in streams 3, 10, 15, 20 and 28.** The regression test runs only stream 0, so it is listed again |
 | 24 other moved scenarios, and `join-waits-for-second-recovery` | no violation in 30 streams |
 | `new-history-hides-copy-of-detached-rack` | `late_moves` in 8 of 30 streams at first, and in none when it left `journal/open` |
