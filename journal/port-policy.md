@@ -24,6 +24,9 @@ it would change nothing there, and would put a slice into each of the 1.8 millio
 Its one finding was the oracle's: gopacket reads the EtherType 0xffff as IP. It then passed 750,000 inputs.
 The simulator has no ports, so these rules have no mutants. `TestCheckFindsEachReasonInEachEncapsulation` has a case on either side of each.
 
+A model that had not written the filter then sent 1,110 forbidden and 500 permitted frames from a TAP guest and from a veth guest, in ten encapsulations
+(`crafted_frames_pass_declared_ips`). Neither rack got a forbidden one, both got each permitted one, and the counters matched by reason. Without `--ips` all 1,610 arrive in the sender's rack.
+
 ## Listed and used virtual MACs
 
 The first plan was to test `macs` alone. But 0.3 added each virtual MAC that a guest had used to `macs`, to pass it to the next rack or process.

@@ -170,3 +170,33 @@ func TestRequestedRouteIPGetsBindingUnlessItIsDeclared(t *testing.T) {
 		}
 	}
 }
+
+func TestRackLocalFrameIsReviewedAndOnlyReturned(t *testing.T) {
+	announcement := packet.AppendGratuitousARP(nil, localMAC, serviceIPv4)
+	for rank, expectedCount := range map[fabric.BindingRank]int{fabric.RankUse: 1, fabric.RankDeclared: 0} {
+		f := newConvergedFixture(t)
+		f.send(newRemoteOwner(rank, 0))
+		f.receiveGuestFrame(packet.Packet{AwaitsReturn: true, IsRackLocal: true, Frame: announcement})
+		f.RunFor(settleTime)
+		countCopies := func(to fabric.Endpoint) int {
+			return len(slices.DeleteFunc(f.takeFrames(to), func(frame []byte) bool { return !slices.Equal(frame, announcement) }))
+		}
+		if returned, flooded := countCopies(rackHost.Address), countCopies(remoteSwitch.Address); returned != expectedCount || flooded != 0 {
+			t.Errorf("owner of rank %v: returned %d copies and flooded %d, expected %d and 0", rank, returned, flooded, expectedCount)
+		}
+	}
+}
+
+func TestDeclaredIPsDoNotCountTowardTheLimitOfBindings(t *testing.T) {
+	f := newConvergedFixture(t)
+	for index := range fabric.IPv4(fabric.MaxBindingsPerMAC) {
+		f.send(newBindingUpdate((serviceIPv4 + 1 + index).ToIP(), localMAC, localRack, 1))
+	}
+	f.echoBindings()
+	for _, isDeclared := range []bool{false, true} {
+		f.receiveGuestFrame(packet.Packet{IsDeclared: isDeclared, Frame: packet.AppendGratuitousARP(nil, localMAC, serviceIPv4)})
+		if f.runServiceGuest(time.Second, isDeclared); (f.getServiceBinding().MAC == localMAC) != isDeclared {
+			t.Errorf("isDeclared=%t: the binding is %+v", isDeclared, f.getServiceBinding())
+		}
+	}
+}

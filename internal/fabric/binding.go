@@ -8,8 +8,12 @@ import (
 	"strings"
 )
 
-// MaxBindingsPerMAC bounds the IP addresses that one MAC has besides Address.IP.
-const MaxBindingsPerMAC = 64
+const (
+	// MaxBindingsPerMAC bounds the undeclared IP addresses that one MAC has besides Address.IP.
+	MaxBindingsPerMAC = 64
+	// MaxDeclaredIPs bounds the declaration of one port.
+	MaxDeclaredIPs = 256
+)
 
 // IP is an IPv6 address, or an IPv4 address in IPv4-mapped form. The zero value means none.
 type IP [16]byte

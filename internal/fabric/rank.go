@@ -54,3 +54,12 @@ func (binding *Binding) DecodeFlags(flags byte) {
 		binding.Rank = RankReply
 	}
 }
+
+// GetBindingLimit returns the number of bindings that one MAC may have with rank. The undeclared ranks share one limit.
+// The bindings of a replaced declaration stay until they age out, so there is room for several.
+func (rank BindingRank) GetBindingLimit() int {
+	if rank == RankDeclared {
+		return 4 * MaxDeclaredIPs
+	}
+	return MaxBindingsPerMAC
+}

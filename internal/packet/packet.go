@@ -45,7 +45,7 @@ type Kind uint8
 
 const (
 	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, IsFromPort, IsNewStay, IsDeclared,
-	// AwaitsReturn, Presence, Stamp or
+	// AwaitsReturn, IsRackLocal, Presence, Stamp or
 	// from a rack SendTime, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
@@ -218,6 +218,8 @@ type Packet struct {
 	IsDeclared bool
 	// AwaitsReturn marks a frame that the rack has not delivered to its own guests. The switch returns it, unless it refuses its IPClaim.
 	AwaitsReturn bool
+	// IsRackLocal marks a frame with AwaitsReturn and IsFromPort that no other rack may get. It is encoded by the lack of flagFromPort.
+	IsRackLocal bool
 	// IsOptional marks a relayed announcement that only a sibling in another component of the mesh needs.
 	IsOptional bool
 	// IsRedirected marks a packet that must not be tunneled again.
@@ -356,7 +358,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		selectFlag(packet.IsOptional, flagOptional) | selectFlag(packet.IsSuperseded, flagSuperseded)
 	switch packet.Kind {
 	case KindLinkFrame:
-		flags = flags&^(flagFromPort|flagNewStay|flagDeclared|flagAwaitsReturn) | selectFlag(packet.IsFromPort, flagFromPort) |
+		flags = flags&^(flagFromPort|flagNewStay|flagDeclared|flagAwaitsReturn) | selectFlag(packet.IsFromPort && !packet.IsRackLocal, flagFromPort) |
 			selectFlag(packet.IsNewStay, flagNewStay) | selectFlag(packet.IsDeclared, flagDeclared) | selectFlag(packet.AwaitsReturn, flagAwaitsReturn)
 		flags = flags&^flagDated | selectFlag(packet.SendTime != 0, flagDated)
 	case KindProbeRelay:
@@ -542,6 +544,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	}
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = kind != KindPathRequest && flags&flagManaged != 0, flags&flagRedirected != 0, kind == KindBroadcast && flags&flagForced != 0
 	packet.IsFromPort, packet.IsLossy, packet.ProbeSize = kind == KindLinkFrame && flags&flagFromPort != 0, kind == KindPathReply && flags&flagLossy != 0, 0
+	packet.IsRackLocal, packet.IsFromPort = packet.AwaitsReturn && !packet.IsFromPort, packet.IsFromPort || packet.AwaitsReturn
 	packet.IsNewStay = (kind == KindLinkFrame || kind == KindProbeRelay) && flags&flagNewStay != 0
 	packet.HasRevisions = kind == KindPathRequest && flags&flagRevisions != 0
 	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, kind == KindProbeRelay && flags&flagOptional != 0, kind == KindLinkFrame && flags&flagSuperseded != 0

@@ -10,7 +10,7 @@ import (
 )
 
 // MaxIPs bounds Policy.IPs.
-const MaxIPs = 256
+const MaxIPs = fabric.MaxDeclaredIPs
 
 // Policy is what an operator declares about a port. Without IPs it permits every frame. Copies share IPs, so its
 // elements are never changed.

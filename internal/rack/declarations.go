@@ -16,6 +16,8 @@ const (
 	originPort
 	// originPortUnreviewed is a guest's frame that the rack delivers to its other guests only when the switch returns it.
 	originPortUnreviewed
+	// originPortRepeated is such a frame whose first link has failed.
+	originPortRepeated
 )
 
 // declares reports whether ip is declared for source. A port's declaration covers each of its MACs, because a
@@ -57,32 +59,22 @@ func (host *Host) deliverOnBehalf(now fabric.Instant, rack *rack, vni fabric.VNI
 	}
 }
 
-// defendDeclaration follows the delivery of an announcement of ip by another guest to port, whose VM is owner.
-func (host *Host) defendDeclaration(now fabric.Instant, rack *rack, port *attachedPort, owner *vm, ip fabric.IP) {
-	if rack.declares(owner, ip) {
-		host.claimDeclaredIP(now, port, ip)
-	}
-}
-
-// claimDeclaredIPs follows the first acceptance of a stay of entry, whose route has claimed entry.ip.
-func (host *Host) claimDeclaredIPs(now fabric.Instant, rack *rack, entry *vm) {
-	port := rack.ports.byKey[entry.key]
-	if port == nil || port.key != entry.key {
-		return
-	}
-	for _, ip := range port.policy.IPs[:min(len(port.policy.IPs), maxOpenProbes)] {
-		if ip != entry.ip.ToIP() {
-			host.claimDeclaredIP(now, port, ip)
+// repeatReviews follows a transition of changed. The other racks may have had the frames that it has lost, so they get none of them.
+func (host *Host) repeatReviews(now fabric.Instant, rack *rack, changed *link) {
+	for _, review := range changed.reviews.recordLinkChange(now, changed.session.IsUp()) {
+		switch source := rack.vms.findActive(fabric.Key{VNI: review.vni, MAC: packet.GetSource(review.frame)}); {
+		case source == nil:
+		case rack.needsReview(source, review.frame):
+			host.sendLinkFrame(now, rack, source, review.frame, originPortRepeated)
+		default:
+			host.deliverOnBehalf(now, rack, review.vni, review.frame)
 		}
 	}
 }
 
-// claimDeclaredIP probes ip at the guest of port. A switch takes the answer as a claim, like that to its own search.
-func (host *Host) claimDeclaredIP(now fabric.Instant, port *attachedPort, ip fabric.IP) {
-	host.frame = packet.AppendIPProbe(host.frame[:0], packet.GetSearchProbe(), port.key.MAC, ip)
-	if request, isARP := packet.DecodeARP(host.frame); isARP {
-		host.writeProbe(now, port, port.key.MAC, &request)
-	} else {
-		host.writeToPort(port, host.frame)
+// defendDeclaration follows the delivery of an announcement of ip by another guest to port, whose VM is owner.
+func (host *Host) defendDeclaration(rack *rack, port *attachedPort, owner *vm, ip fabric.IP) {
+	if rack.declares(owner, ip) {
+		host.probeDeclaredIP(port, ip)
 	}
 }

@@ -82,7 +82,7 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 		isForOwner := owner != nil && port.key.MAC != source && port.migratedAt <= current.sentAt
 		if port != current.ingress && port.lentVM == nil && (isForOwner || owner == nil && rack.hasLiveFloatingMAC(port)) {
 			if host.writeToPort(port, current.frame); isForOwner && claim.Kind == packet.ClaimByAnnouncement {
-				host.defendDeclaration(now, rack, port, owner, claim.IP)
+				host.defendDeclaration(rack, port, owner, claim.IP)
 			}
 		}
 	}

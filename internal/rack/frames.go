@@ -92,11 +92,14 @@ func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, fram
 	output := packet.Packet{
 		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted,
 		IsNewStay:  !source.hasPort && !source.isManaged && !source.isStayKnown,
-		IsFromPort: origin != originRack, AwaitsReturn: origin == originPortUnreviewed, IsDeclared: rack.hasDeclaredClaim(source, frame),
-		Presence: presence, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
+		IsFromPort: origin != originRack, AwaitsReturn: origin >= originPortUnreviewed, IsRackLocal: origin == originPortRepeated,
+		IsDeclared: rack.hasDeclaredClaim(source, frame), Presence: presence, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
 	}
 	if output.IsFromPort && packet.GetDestination(frame).IsMulticast() && len(rack.ports.byVNI[output.VNI]) > 1 {
 		host.dateFrame(now, rack, link, &output)
+	}
+	if output.AwaitsReturn {
+		link.reviews.add(now, output.VNI, frame)
 	}
 	host.Migrator.retainCopy(now, rack, link, &output)
 	host.sendPacket(link, &output)
@@ -115,7 +118,9 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input 
 	host.counters.FramesReceived++
 	vni, frame := input.VNI, input.Frame
 	if input.IsFromPort {
-		host.deliverOnBehalf(now, rack, vni, frame)
+		if isDuplicate := link.reviews.recordReturn(now, vni, frame); !isDuplicate {
+			host.deliverOnBehalf(now, rack, vni, frame)
+		}
 		return
 	}
 	if len(rack.ports.byKey) > 0 {

@@ -42,6 +42,7 @@ type attachedPort struct {
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt fabric.Instant
 	prober       guestProber
+	declared     declaredProbes
 	oversize     mtu.SenderLimits
 }
 
@@ -50,6 +51,7 @@ type portTable struct {
 	// byKey has each port under its own address and under its floating MACs.
 	byKey map[fabric.Key]*attachedPort
 	byVNI map[fabric.VNI][]*attachedPort
+	scan  declarationScan
 }
 
 func (ports *portTable) add(port *attachedPort) {
@@ -57,6 +59,7 @@ func (ports *portTable) add(port *attachedPort) {
 		ports.byKey, ports.byVNI = map[fabric.Key]*attachedPort{}, map[fabric.VNI][]*attachedPort{}
 	}
 	ports.byKey[port.key], ports.byVNI[port.key.VNI] = port, append(ports.byVNI[port.key.VNI], port)
+	ports.scan.queue = append(ports.scan.queue, port)
 }
 
 // removePort ends the use of key by a port. If that is the port's own address, its floating MACs go too.
@@ -101,7 +104,10 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	}
 	sourcePort := rack.claimPortMAC(now, port, packet.GetSource(frame))
 	source := host.admitPortFrame(now, sentAfter, rack, sourcePort, frame)
-	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) {
+	if source == nil {
+		return
+	}
+	if host.recordDeclaredAnswer(now, rack, sourcePort, source, frame); host.answerProbes(now, rack, sourcePort, source, frame) {
 		return
 	}
 	if host.isOversize(frame) {

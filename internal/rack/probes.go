@@ -14,7 +14,8 @@ import (
 // Any other frame answers too, for the MAC alone, so a guest need not have an IP address or answer ARP.
 
 const (
-	maxOpenProbes = 64
+	// A port remembers maxOpenProbes, and openProbesPerDeclaredIP more for each declared IP, because a switch may probe all of them at once.
+	maxOpenProbes, openProbesPerDeclaredIP = 64, 4
 	// probeLifetime is how long a probe whose MAC has answered still waits for an answer at its IP.
 	probeLifetime = time.Second
 	// maxUnansweredProbes ends the resending of an announcement whose guest has stopped.
@@ -47,8 +48,9 @@ type guestProber struct {
 	ignoresSelfProbes bool
 }
 
-func (prober *guestProber) addProbe(probe openProbe) {
-	if len(prober.open) == maxOpenProbes {
+func (port *attachedPort) addProbe(probe openProbe) {
+	prober := &port.prober
+	if len(prober.open) >= maxOpenProbes+openProbesPerDeclaredIP*len(port.policy.IPs) {
 		prober.open = slices.Delete(prober.open, 0, 1)
 	}
 	prober.open = append(prober.open, probe)
@@ -209,7 +211,7 @@ func (host *Host) probeOwner(now fabric.Instant, port *attachedPort, owner *vm) 
 func (host *Host) writeProbe(now fabric.Instant, port *attachedPort, target fabric.MAC, request *packet.ARP) {
 	prober := &port.prober
 	isRetry := slices.ContainsFunc(prober.open, func(probe openProbe) bool { return probe.isFor(target, request.TargetIP) })
-	prober.addProbe(openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
+	port.addProbe(openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
 	if request.TargetIP != 0 {
 		host.writeARPProbes(port, target, packet.VLANTags{}, request, isRetry || prober.ignoresSelfProbes)
 	}
@@ -262,7 +264,7 @@ func (host *Host) verifySenderIP(now fabric.Instant, rack *rack, entry *vm) {
 	port := rack.ports.byKey[entry.key]
 	host.frame = packet.AppendProbe(host.frame[:0], packet.Probe{}, entry.key.MAC, entry.senderIP)
 	request, _ := packet.DecodeARP(host.frame)
-	port.prober.addProbe(openProbe{request: request, target: entry.key.MAC, sentAt: now, isFromRack: true})
+	port.addProbe(openProbe{request: request, target: entry.key.MAC, sentAt: now, isFromRack: true})
 	host.writeARPProbes(port, entry.key.MAC, packet.VLANTags{}, &request, port.prober.ignoresSelfProbes)
 }
 

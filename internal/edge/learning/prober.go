@@ -128,7 +128,6 @@ func (prober *Prober) findTasks(key localKey, ip fabric.IP) (claim, check *bindi
 }
 
 // startBindingTask replaces any check on the same IP and MAC, and for a claim also any claim. It returns nil if there are too many.
-// Only a guest's claims are limited per MAC, because the other purposes follow records, which have that limit.
 func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
 	key := localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}
 	claim, t := prober.findTasks(key, ip)
@@ -139,7 +138,7 @@ func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant
 		t = claim
 	}
 	if t == nil {
-		if len(prober.tasks)+int(tenant.BindingTaskCount) >= maxBindingTasks || purpose == bindingConfirm && len(prober.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
+		if len(prober.tasks)+int(tenant.BindingTaskCount) >= maxBindingTasks {
 			prober.Counters.LearningRefused++
 			return nil
 		}
@@ -154,6 +153,16 @@ func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant
 		t.expiresAt = now.Add(prober.Config.AddressTimeout)
 	}
 	return t
+}
+
+// startConfirmation is startBindingTask with a limit per MAC. The other purposes follow records, which have one already.
+func (prober *Prober) startConfirmation(now fabric.Instant, l *links.Link, tenant *tenants.Segment, claim ipClaim) *bindingTask {
+	key := localKey{fabric.Key{VNI: tenant.VNI(), MAC: claim.mac}, l.Rack}
+	if current, check := prober.findTasks(key, claim.ip); current == nil && check == nil && len(prober.byMAC[key]) >= 2*claim.rank.GetBindingLimit() {
+		prober.Counters.LearningRefused++
+		return nil
+	}
+	return prober.startBindingTask(now, l, tenant, claim.mac, claim.ip, bindingConfirm)
 }
 
 // confirmBinding starts or renews the task of claim, and returns it. That is nil past a limit, and beside a reclaim.
@@ -181,7 +190,7 @@ func (prober *Prober) confirmBinding(now fabric.Instant, l *links.Link, tenant *
 			prober.verifyRival(now, l, tenant, claim.mac, claim.ip)
 			return nil
 		}
-		if t = prober.startBindingTask(now, l, tenant, claim.mac, claim.ip, bindingConfirm); t == nil {
+		if t = prober.startConfirmation(now, l, tenant, claim); t == nil {
 			prober.withdrawRival(now, l, tenant, claim)
 			return nil
 		}
@@ -487,17 +496,23 @@ func (t *bindingTask) getAnswerRank(isDeclared bool) fabric.BindingRank {
 	return rank
 }
 
-// isAtBindingLimit reports whether the MAC of t may not bind t.ip. The IP of its address does not count.
+// isAtBindingLimit reports whether the MAC of t may not bind t.ip. The IP of its address does not count, nor does a binding with another limit.
 func (prober *Prober) isAtBindingLimit(t *bindingTask) bool {
 	owner, _ := t.segment.Get(t.MAC)
-	furtherIPs := slices.DeleteFunc(t.segment.Bindings.ListByMAC(t.MAC), func(ip fabric.IP) bool { return ip == owner.IP.ToIP() })
-	return t.ip != owner.IP.ToIP() && len(furtherIPs)+prober.countUnmerged(t) >= fabric.MaxBindingsPerMAC
+	furtherIPs := slices.DeleteFunc(t.segment.Bindings.ListByMAC(t.MAC), func(ip fabric.IP) bool {
+		binding, _ := t.segment.Bindings.Get(ip)
+		return ip == owner.IP.ToIP() || binding.Rank.GetBindingLimit() != t.rank.GetBindingLimit()
+	})
+	return t.ip != owner.IP.ToIP() && len(furtherIPs)+prober.countUnmerged(t) >= t.rank.GetBindingLimit()
 }
 
-// countUnmerged returns the number of other bindings of the MAC of t that are on their way to the table.
+// countUnmerged returns the number of other bindings with the MAC and the limit of t that are on their way to the table.
 func (prober *Prober) countUnmerged(t *bindingTask) (count int) {
 	for _, other := range prober.byMAC[t.localKey] {
-		if current, _ := t.segment.Bindings.Get(other.ip); other != t && other.advertised != 0 && !other.isFinished && current.MAC != t.MAC {
+		if other == t || other.advertised == 0 || other.isFinished || other.rank.GetBindingLimit() != t.rank.GetBindingLimit() {
+			continue
+		}
+		if current, _ := t.segment.Bindings.Get(other.ip); current.MAC != t.MAC {
 			count++
 		}
 	}

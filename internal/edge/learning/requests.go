@@ -53,5 +53,8 @@ func (queue *frameQueue) takeAll() []packet.Packet {
 
 // copyFrame returns the frame of p, which is from a rack, with the fields that its forwarding needs.
 func copyFrame(p *packet.Packet) packet.Packet {
-	return packet.Packet{Kind: p.Kind, VNI: p.VNI, Rack: p.Rack, Ingress: p.Ingress, SourceRack: p.SourceRack, AwaitsReturn: p.AwaitsReturn, Frame: slices.Clone(p.Frame)}
+	return packet.Packet{
+		Kind: p.Kind, VNI: p.VNI, Rack: p.Rack, Ingress: p.Ingress, SourceRack: p.SourceRack,
+		AwaitsReturn: p.AwaitsReturn, IsRackLocal: p.IsRackLocal, Frame: slices.Clone(p.Frame),
+	}
 }

@@ -91,5 +91,5 @@ func (prober *Prober) ReturnFrame(l *links.Link, p *packet.Packet) bool {
 	if p.AwaitsReturn {
 		prober.links.SendFrame(l, &packet.Packet{VNI: p.VNI, IsFromPort: true, Frame: p.Frame})
 	}
-	return p.AwaitsReturn && !packet.GetDestination(p.Frame).IsMulticast()
+	return p.IsRackLocal || p.AwaitsReturn && !packet.GetDestination(p.Frame).IsMulticast()
 }

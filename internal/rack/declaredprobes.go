@@ -1,0 +1,121 @@
+package rack
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A guest may add a declared IP at any time without sending a frame, and a learned claim of that IP need not reach its rack.
+// So the rack probes each declared IP for as long as the VM is active. A switch takes an answer as a claim, like that to its own search.
+
+const (
+	// unansweredClaimInterval bounds how long a learned claim keeps an IP that its declared guest has added.
+	unansweredClaimInterval = time.Second
+	// answeredClaimInterval repeats a claim that a link or a switch may have lost.
+	answeredClaimInterval = 10 * time.Second
+	// Each periodic probe takes declaredProbeCost of a rack's time, of which it saves at most declaredProbeBurst.
+	declaredProbeCost, declaredProbeBurst = 200 * time.Microsecond, 100 * time.Millisecond
+)
+
+// declaredProbes is the state of one port's probes.
+type declaredProbes struct {
+	// claimedAt has the time of the answer for each probed IP, or fabric.Never while its last probe is unanswered.
+	claimedAt map[fabric.IP]fabric.Instant
+	// round counts the scans of the port, and scanAt is the time of the next.
+	round  int
+	scanAt fabric.Instant
+}
+
+func (probes *declaredProbes) isUnanswered(ip fabric.IP) bool {
+	return probes.claimedAt[ip] == fabric.Never
+}
+
+// declarationScan visits the ports of one rack in turn.
+type declarationScan struct {
+	// queue has each port by ascending declaredProbes.scanAt, and a removed one until its turn.
+	queue []*attachedPort
+	// busyUntil is when the cost of the probes so far is paid.
+	busyUntil fabric.Instant
+}
+
+// advanceDeclarationScan reports no deadline, because BFD wakes the host often enough.
+func (host *Host) advanceDeclarationScan(now fabric.Instant, rack *rack) {
+	for scan := &rack.ports.scan; len(scan.queue) > 0 && max(scan.queue[0].declared.scanAt, scan.busyUntil) <= now; {
+		port := scan.queue[0]
+		if scan.queue[0], scan.queue = nil, scan.queue[1:]; rack.ports.byKey[port.key] != port {
+			continue
+		}
+		port.declared.scanAt, scan.queue = now.Add(unansweredClaimInterval), append(scan.queue, port)
+		if owner := rack.vms.findActive(port.key); owner != nil && port.lentVM == nil {
+			cost := time.Duration(host.probeDeclaredIPs(now, port, owner)) * declaredProbeCost
+			scan.busyUntil = max(scan.busyUntil, now.Add(-declaredProbeBurst)).Add(cost)
+		}
+	}
+}
+
+// probeDeclaredIPs probes each declared IP of port without a recent answer, and returns their number.
+// The route has claimed owner.ip, so that is probed only from a rival's announcement until its answer.
+func (host *Host) probeDeclaredIPs(now fabric.Instant, port *attachedPort, owner *vm) (ipCount int) {
+	probes, routeIP := &port.declared, owner.ip.ToIP()
+	probes.round++
+	for _, ip := range port.policy.IPs {
+		if claimedAt, isProbed := probes.claimedAt[ip]; ip != routeIP && (!isProbed || claimedAt == fabric.Never || now.Sub(claimedAt) >= answeredClaimInterval) {
+			host.probeDeclaredIP(port, ip)
+			ipCount++
+		}
+	}
+	if probes.isUnanswered(routeIP) {
+		host.probeDeclaredIP(port, routeIP)
+		ipCount++
+	}
+	return ipCount
+}
+
+// claimDeclaredIPs follows the first acceptance of a stay of entry, and a change of its declaration.
+func (host *Host) claimDeclaredIPs(now fabric.Instant, rack *rack, entry *vm) {
+	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
+		port.declared.claimedAt = nil
+		host.probeDeclaredIPs(now, port, entry)
+	}
+}
+
+// probeDeclaredIP probes ip at the own MAC of port, and at one of its further MACs per round.
+func (host *Host) probeDeclaredIP(port *attachedPort, ip fabric.IP) {
+	probes, targets := &port.declared, []fabric.MAC{port.key.MAC}
+	if count := len(port.floatingMACs); count > 0 {
+		targets = append(targets, port.floatingMACs[probes.round%count])
+	}
+	for _, target := range targets {
+		host.frame = packet.AppendIPProbe(host.frame[:0], packet.GetSearchProbe(), target, ip)
+		if request, isARP := packet.DecodeARP(host.frame); isARP {
+			host.writeARPProbes(port, target, packet.VLANTags{}, &request, probes.isUnanswered(ip) || port.prober.ignoresSelfProbes)
+		} else {
+			host.writeToPort(port, host.frame)
+		}
+	}
+	if probes.claimedAt == nil {
+		probes.claimedAt = map[fabric.IP]fabric.Instant{}
+	}
+	probes.claimedAt[ip] = fabric.Never
+}
+
+// recordDeclaredAnswer looks for the answer to probeDeclaredIP in frame, which source has sent on port. The answer
+// to a self probe is addressed to the guest, so the rack sends the claim in its place. Any other reaches a switch by itself.
+func (host *Host) recordDeclaredAnswer(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) {
+	destination := packet.GetDestination(frame)
+	if len(port.declared.claimedAt) == 0 || destination != source.key.MAC && destination != packet.GetRackMAC(fabric.NoRack) {
+		return
+	}
+	claim := packet.DecodeIPClaim(frame)
+	if claim.Kind != packet.ClaimByReply || claim.MAC != source.key.MAC || !port.declared.isUnanswered(claim.IP) || !rack.declares(source, claim.IP) {
+		return
+	}
+	if port.declared.claimedAt[claim.IP] = now; destination == source.key.MAC {
+		host.frame = packet.AppendIPProbe(host.frame[:0], packet.GetSearchProbe(), source.key.MAC, claim.IP)
+		if request, isARP := packet.DecodeARP(host.frame); isARP {
+			host.sendProbeReply(now, rack, source, request)
+		}
+	}
+}
