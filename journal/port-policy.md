@@ -30,7 +30,26 @@ A model that had not written the filter then sent 1,110 forbidden and 500 permit
 ## Listed and used virtual MACs
 
 The first plan was to test `macs` alone. But 0.3 added each virtual MAC that a guest had used to `macs`, to pass it to the next rack or process.
-A VRRP master would then have reserved its MAC by a restart or a migration, and the backup in its rack could never have taken over. So the used ones are now in `virtual_macs`.
-A rack process of 0.3 refuses that key, so such a master cannot migrate to one. In files of 0.3 the two kinds cannot be told apart.
+A VRRP master would then have reserved its MAC by a restart or a migration, and the backup in its rack could never have taken over.
 
-Tests: `internal/portpolicy`, `internal/rack/portpolicy_test.go`, `test/policy_test.go`, and the scripts `any_port_takes_virtual_mac` and `link_local_frames_are_flooded`.
+| representation | result |
+|---|---|
+| `macs` has the listed ones, and a new key `virtual_macs` the used ones | built first, and wrong in both directions of a rolling upgrade. What 0.3 sent changed its meaning, so a master from there reserved its MAC. And 0.3 refused the key, so no master could move there |
+| **`macs` keeps both, and a new key `reserved_macs` names the listed ones** | a message or file of 0.3 needs no conversion, and a VM that reserves nothing has no new key |
+
+An attach that boots a VM has no used MACs, so there the key defaults to all. Only an `inactive` attach that a program has composed itself must name it.
+What remains: 0.3 refuses a VM that reserves a MAC, which then stays in its rack, and its command line passes such a VM on without the reservation, as it always has.
+A repeated attach compared no virtual MAC, so one that added a reservation succeeded without effect. Now each listed MAC of either side must be among the other's.
+Equality of the listed ones would refuse an orchestrator's repetition of an attach that 0.3 had received.
+
+## The command line of 0.3
+
+It decodes a VM into its own type and encodes it again, so `migrate` and `prepare` dropped `ips`, with exit status 0. Only the last option was built:
+
+| option | |
+|---|---|
+| a request key that says "I pass on `ips`" | 0.3 refuses unknown keys, and each script that passes the response on unchanged would be refused too |
+| a marker among the probe targets, which 0.3 passes on | the destination would refuse only after the guest has left its rack |
+| **refuse a caller with net/http's default `User-Agent`** | both commands fail at their first call that concerns the migration. Other Go programs must set a header for VMs with `ips`. A program in another language that drops keys is not detected |
+
+Tests: `internal/portpolicy`, `internal/rack/portpolicy_test.go`, `test/policy_test.go`, and the scripts `any_port_takes_virtual_mac`, `link_local_frames_are_flooded` and `repeated_attach_ignores_virtual_mac`, and the group `upgrade-0.3`.

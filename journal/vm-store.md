@@ -85,12 +85,15 @@ The first 3,000 seeds had 4 failures:
 
 One later seed hung: the exit waited for a mutex, during which the clock of a bubble stands still. It now waits on a channel. Then the seeds 201,000 to 210,999 passed.
 
-## Open
+## Two faults of the default directory
 
-A tester (a model) has reported two faults, for which no fix was tried:
+A tester (a model) found both.
 
-- If the disk is already full at the first start after an upgrade, the store has no reserve, so each `detach` fails. 0.3 accepted it.
-- Two rack processes with the same `listen`, in different network namespaces, and one configuration directory get the same default `data_dir`.
+- **The disk is full at the first start after an upgrade.** The store had no reserve, so each `detach` failed, which 0.3 accepted: its files were beside the admin socket. The fallback to that directory depended on `mkdir`, which can succeed on a full disk.
+  It now depends on the first snapshot, and each start tries to move the store back. Asking `statfs` was rejected, because it knows neither a quota nor the size of the snapshot.
+  If the socket's disk is full too, no log can be created, and calls fail without a change until there is space.
+- **Two processes with one `listen`**, in two network namespaces, shared the directory. Its name now has the lowest rack ID too. Taking another name only if the lock is held would not do: started one after the other, each would drop the other's VMs as those of unknown racks.
+  Racks change more often than `listen`, and a reboot can remove the only location file, so a new store also searches the directories that differ only in that ID.
 
 ## Wrong guesses
 

@@ -20,7 +20,7 @@ import (
 
 // getStoreDirectory returns the default data_dir of rack 1.
 func (nodes *testFabric) getStoreDirectory() string {
-	return filepath.Join(nodes.directory, fmt.Sprintf("rack-%s-1900.data", nodes.address))
+	return filepath.Join(nodes.directory, fmt.Sprintf("rack1-%s-1900.data", nodes.address))
 }
 
 // getStorePath returns the path of file 1 or 2 of the store of rack 1.

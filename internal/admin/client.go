@@ -136,6 +136,7 @@ func (client *Client) copyResponse(ctx context.Context, path string, request any
 	if err != nil {
 		return err
 	}
+	httpRequest.Header.Set("User-Agent", userAgent)
 	response, err := client.http.Do(httpRequest)
 	if err != nil {
 		return err

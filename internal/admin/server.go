@@ -95,7 +95,7 @@ func (operation Operation[Request, Response]) Handle(server *Server, handler fun
 		}
 		var response Response
 		var err error
-		callHandler := func() { response, err = handler(httpRequest.Context(), request) }
+		callHandler := func() { response, err = handler(attachUserAgent(httpRequest), request) }
 		if string(operation) != string(WaitForVM) {
 			runHandler(httpRequest.Context(), callHandler)
 		} else if limitErr := runLongPoll(httpRequest.Context(), callHandler); limitErr != nil {

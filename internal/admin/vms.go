@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -16,10 +17,11 @@ type VM struct {
 	// MAC defaults to the address of the TAP device.
 	MAC fabric.MAC  `json:"mac,omitempty"`
 	IP  fabric.IPv4 `json:"ip,omitempty"`
-	// MACs holds the further source addresses that the VM may use.
+	// MACs holds the further source addresses that the VM may use. A response adds the virtual MACs of VRRP that its guest has used.
 	MACs []fabric.MAC `json:"macs,omitempty"`
-	// VirtualMACs holds the MACs of VRRP that the guest uses although MACs lacks them. A response has it for the VM's next rack.
-	VirtualMACs []fabric.MAC `json:"virtual_macs,omitempty"`
+	// ReservedMACs holds the virtual MACs in MACs that the other ports of the rack may use only if they reserve them too.
+	// The default is all of them, or none with IsMigration or IsInactive. A VM with declared IPs reserves all.
+	ReservedMACs []fabric.MAC `json:"reserved_macs,omitempty"`
 	portpolicy.Policy
 	// ProbeTargets is the response of ListProbeTargets in the VM's previous rack. No VM in a response has it.
 	ProbeTargets []packet.ProbeTarget `json:"probe_targets,omitempty"`
@@ -40,6 +42,28 @@ type VM struct {
 
 // GetName returns what identifies vm.
 func (vm *VM) GetName() VMName { return VMName{Rack: vm.Rack, VNI: vm.VNI, MAC: vm.MAC} }
+
+// SplitMACs separates the MACs that an operator has listed from the virtual MACs that the guest has only used (journal/port-policy.md).
+func (vm *VM) SplitMACs() (listed, learned []fabric.MAC) {
+	for _, mac := range vm.MACs {
+		if packet.IsVRRPMAC(mac) && !slices.Contains(vm.ReservedMACs, mac) {
+			learned = append(learned, mac)
+		} else {
+			listed = append(listed, mac)
+		}
+	}
+	return listed, learned
+}
+
+// SetMACs is the inverse of SplitMACs.
+func (vm *VM) SetMACs(listed, learned []fabric.MAC) {
+	vm.MACs, vm.ReservedMACs = slices.Concat(listed, learned), SelectVirtualMACs(listed)
+}
+
+// SelectVirtualMACs returns the virtual MACs of VRRP in macs, or nil.
+func SelectVirtualMACs(macs []fabric.MAC) []fabric.MAC {
+	return append([]fabric.MAC(nil), slices.DeleteFunc(slices.Clone(macs), func(mac fabric.MAC) bool { return !packet.IsVRRPMAC(mac) })...)
+}
 
 // placeholderIP is the broadcast address, which no VM has.
 const placeholderIP fabric.IPv4 = 0xffff_ffff

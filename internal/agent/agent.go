@@ -145,6 +145,9 @@ func (agent *Agent) DetachVM(_ context.Context, request admin.DetachRequest) (ad
 		return snapshot.saved.getNextStay(), agent.leaveRack(&snapshot, nil, false)
 	}
 	vm, detached := snapshot.saved.VM, &detachment{Last: snapshot.saved}
+	// An attach of the response would reserve a learned MAC.
+	listed, _ := vm.SplitMACs()
+	vm.SetMACs(listed, nil)
 	if vm.IsMigration, vm.IsInactive, vm.Sequence = false, false, 0; snapshot.saved.State.IsActive() && vm.IsManaged {
 		detached.IsDeleting = true
 	} else if snapshot.saved.State.IsActive() {
@@ -185,9 +188,10 @@ func (agent *Agent) changeVM(name admin.VMName, change func(fabric.Instant, fabr
 // describeVM runs on the loop.
 func (agent *Agent) describeVM(status *rack.VMStatus) admin.VMStatus {
 	result := admin.VMStatus{State: status.State, Cause: status.Refusal, Drops: status.Drops, VM: admin.VM{
-		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP, MACs: status.MACs, VirtualMACs: status.VirtualMACs,
+		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP,
 		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == node.VMInactive,
 	}}
+	result.SetMACs(status.MACs, status.VirtualMACs)
 	if attached := agent.attachments[result.GetName()]; attached != nil {
 		result.TAP, result.Interface, result.Namespace = attached.origin.TAP, attached.origin.Interface, attached.origin.Namespace
 		result.Policy = attached.origin.Policy

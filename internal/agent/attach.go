@@ -40,7 +40,7 @@ func validateVM(vm *admin.VM) error {
 		return errors.New("expected either tap or interface, not both")
 	case vm.Interface != "" && vm.MAC == 0:
 		return errors.New("interface needs mac, the address of the guest")
-	case !hasDevice && (vm.Namespace != "" || len(vm.MACs)+len(vm.VirtualMACs) > 0):
+	case !hasDevice && (vm.Namespace != "" || len(vm.MACs) > 0):
 		return errors.New("netns and macs apply only with tap or interface")
 	case !hasDevice && (vm.MAC == 0 || vm.IP == 0):
 		return errors.New("expected tap, or both mac and ip, or interface and mac")
@@ -49,9 +49,10 @@ func validateVM(vm *admin.VM) error {
 }
 
 func newArrival(vm *admin.VM) rack.Arrival {
+	listed, learned := vm.SplitMACs()
 	return rack.Arrival{
-		VM: config.VM{VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged}, IsMigration: vm.IsMigration, Sequence: vm.Sequence, MACs: vm.MACs,
-		ProbeTargets: vm.ProbeTargets, VirtualMACs: vm.VirtualMACs, Policy: vm.Policy,
+		VM: config.VM{VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged}, IsMigration: vm.IsMigration, Sequence: vm.Sequence, MACs: listed,
+		ProbeTargets: vm.ProbeTargets, VirtualMACs: learned, Policy: vm.Policy,
 	}
 }
 
@@ -61,7 +62,7 @@ func newRefusalError(vm *admin.VM, refusal string) error {
 
 // AttachVM serves admin.AttachVM.
 func (agent *Agent) AttachVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
-	if err := validateVM(&vm); err != nil {
+	if err := cmp.Or(validateVM(&vm), completeReservedMACs(&vm)); err != nil {
 		return vm, err
 	}
 	// A VM that an older build has saved with such an IP is still restored.
@@ -235,10 +236,7 @@ func compareRequest(previous *vmSnapshot, request *attachRequest) (isRepeat bool
 }
 
 func hasSameSettings(left, right *admin.VM) bool {
-	listAllowed := func(vm *admin.VM) []fabric.MAC {
-		return slices.Compact(slices.DeleteFunc(slices.Sorted(slices.Values(vm.MACs)), packet.IsVRRPMAC))
-	}
-	return left.IP == right.IP && left.IsManaged == right.IsManaged && slices.Equal(listAllowed(left), listAllowed(right)) &&
+	return left.IP == right.IP && left.IsManaged == right.IsManaged && hasListedMACs(left, right) && hasListedMACs(right, left) &&
 		portpolicy.Equal(&left.Policy, &right.Policy) && getLocation(left) == getLocation(right)
 }
 

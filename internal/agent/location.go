@@ -17,6 +17,7 @@ import (
 	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/atomicfile"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
 )
 
 // The store follows a change of data_dir, or of its default. A location file in ADMIN_SOCKET.vms and one in FILE.vms name its
@@ -35,11 +36,38 @@ func openStore(options Options) (*vmstore.Store, map[string][]byte, error) {
 		// A process without an admin socket may have no writable directory, and still hosts its configured VMs.
 		options.Disk = missingDisk{fmt.Errorf("set data_dir: %w", err)}
 		return openStore(options)
+	} else if err != nil {
+		return nil, nil, fmt.Errorf("data_dir: %w", err)
 	}
-	var directory *vmstore.Directory
-	if err == nil {
-		directory, err = vmstore.OpenDirectory(path)
+	if fallback := newReleasedFiles(settings).originals; settings.DataDir == "" && fallback != "" && path != fallback {
+		for _, candidate := range []string{path, fallback} {
+			if candidate == fallback && os.MkdirAll(fallback, 0o700) != nil {
+				break
+			}
+			store, records, err := openDirectoryStore(settings, candidate, failIfUnwritable, logger)
+			if !errors.Is(err, errUnwritable) {
+				return store, records, err
+			}
+			logger.Warn("cannot create the VM store; the next start tries again", "data_dir", candidate, "error", err)
+		}
 	}
+	return openDirectoryStore(settings, path, retryIfUnwritable, logger)
+}
+
+// creationMode is what openDirectoryStore does if the first write of a new store fails, as on a full disk.
+type creationMode uint8
+
+const (
+	// retryIfUnwritable returns the store, which repeats the write.
+	retryIfUnwritable creationMode = iota
+	// failIfUnwritable removes the store, and returns errUnwritable.
+	failIfUnwritable
+)
+
+var errUnwritable = errors.New("the first write has failed")
+
+func openDirectoryStore(settings config.RackHost, path string, mode creationMode, logger *slog.Logger) (*vmstore.Store, map[string][]byte, error) {
+	directory, err := vmstore.OpenDirectory(path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("data_dir: %w", err)
 	}
@@ -56,10 +84,21 @@ func openStore(options Options) (*vmstore.Store, map[string][]byte, error) {
 		directory.Close()
 		return nil, nil, fmt.Errorf("open the VM store in %s: %w", path, err)
 	}
-	// No VM has changed yet, so this waits only for the first snapshot of a new store.
-	err = store.Flush(context.Background())
 	if previous != nil {
 		defer previous.Close()
+	}
+	// No VM has changed yet, so this waits only for the first snapshot of a new store.
+	err = store.Flush(context.Background())
+	// A stalled write may still complete, and a store that outlasts a reboot is not exchanged for one that may not.
+	if err != nil && isNew && mode == failIfUnwritable && !errors.Is(err, vmstore.ErrStalled) && (previous == nil || vmstore.HasFiles(released.originals)) {
+		store.Close()
+		// A file with the snapshot would hide the store of another directory from the next start.
+		if removeErr := vmstore.RemoveStore(path); removeErr != nil && !errors.Is(removeErr, unix.EROFS) {
+			return nil, nil, fmt.Errorf("create the VM store in %s: %w", path, errors.Join(err, removeErr))
+		}
+		return nil, nil, fmt.Errorf("%w: %w", errUnwritable, err)
+	}
+	if previous != nil {
 		// A store that remained there would be outdated by the time that data_dir returns to it.
 		if err == nil {
 			err = previous.RemoveFiles()
@@ -77,7 +116,12 @@ func openStore(options Options) (*vmstore.Store, map[string][]byte, error) {
 
 // finishOpening follows the first snapshot of the store in path.
 func finishOpening(released releasedFiles, path string, isNew bool, logger *slog.Logger) {
-	switch count, err := released.markImported(); {
+	imported := released
+	if path == released.originals {
+		// A reboot may empty that directory. The copies then still have the departures of configured VMs from before the upgrade.
+		imported.copies = ""
+	}
+	switch count, err := imported.markImported(); {
 	case err != nil:
 		logger.Warn("cannot rename the VM files of an earlier release; delete them", "error", err)
 	case count > 0 && !isNew:
@@ -100,15 +144,38 @@ func readLocation(directory string) string {
 	return ""
 }
 
-// selectDirectory creates data_dir. Its default is named after listen, because several rack processes can share the parent.
+// formatDefaultPath returns the default of data_dir for a process whose lowest rack ID is rackID. Several processes can share the
+// parent, and those of different network namespaces also listen.
+func formatDefaultPath(settings config.RackHost, rackID fabric.RackID) string {
+	// systemd sets that for a unit with StateDirectory.
+	stateDirectory, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	name := fmt.Sprintf("rack%d-%v-%d.data", rackID, settings.Listen.IP, settings.Listen.Port)
+	return filepath.Join(cmp.Or(stateDirectory, filepath.Dir(settings.Path)), name)
+}
+
+// listDefaultPaths returns the existing directories that are the default with any racks.
+func listDefaultPaths(settings config.RackHost) (paths []string) {
+	// A parent that cannot be listed has no readable store.
+	entries, _ := os.ReadDir(filepath.Dir(formatDefaultPath(settings, fabric.NoRack)))
+	for _, entry := range entries {
+		var rackID fabric.RackID
+		if _, err := fmt.Sscanf(entry.Name(), "rack%d-", &rackID); err == nil && filepath.Base(formatDefaultPath(settings, rackID)) == entry.Name() {
+			paths = append(paths, formatDefaultPath(settings, rackID))
+		}
+	}
+	return paths
+}
+
+// selectDirectory creates data_dir.
 func selectDirectory(settings config.RackHost) (string, error) {
 	if settings.DataDir != "" {
 		return settings.DataDir, os.MkdirAll(settings.DataDir, 0o700)
 	}
-	// systemd sets that for a unit with StateDirectory.
-	stateDirectory, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
-	name := fmt.Sprintf("rack-%v-%d.data", settings.Listen.IP, settings.Listen.Port)
-	candidates := []string{filepath.Join(cmp.Or(stateDirectory, filepath.Dir(settings.Path)), name)}
+	lowestID := fabric.NoRack
+	if len(settings.Racks) > 0 {
+		lowestID = slices.MinFunc(settings.Racks, func(left, right config.Rack) int { return cmp.Compare(left.ID, right.ID) }).ID
+	}
+	candidates := []string{formatDefaultPath(settings, lowestID)}
 	if settings.Admin != "" {
 		candidates = append(candidates, newReleasedFiles(settings).originals)
 	}
@@ -126,10 +193,11 @@ func selectDirectory(settings config.RackHost) (string, error) {
 	return "", err
 }
 
-// readPreviousStore returns the locked directory that a location file names, unless its store has only VMs of other racks.
+// readPreviousStore returns the locked directory that a location file names, or the default of other racks, unless its store has only VMs of other racks.
 func readPreviousStore(settings config.RackHost, currentPath string) (*vmstore.Directory, map[string][]byte, error) {
 	released := newReleasedFiles(settings)
-	for _, path := range []string{readLocation(released.copies), readLocation(released.originals)} {
+	named := []string{readLocation(released.copies), readLocation(released.originals)}
+	for _, path := range slices.Concat(named, listDefaultPaths(settings)) {
 		if path == "" || path == currentPath || !vmstore.HasFiles(path) {
 			continue
 		}
@@ -145,10 +213,10 @@ func readPreviousStore(settings config.RackHost, currentPath string) (*vmstore.D
 				return directory, records, nil
 			}
 		}
-		if err == nil && len(records) == 0 {
+		if err == nil && len(records) == 0 && slices.Contains(named, path) {
 			return directory, nil, nil
 		}
-		if directory.Close(); err != nil {
+		if directory.Close(); err != nil && slices.Contains(named, path) {
 			return nil, nil, fmt.Errorf("read the previous store in %s: %w", path, err)
 		}
 	}

@@ -70,10 +70,33 @@ func TestStoreOfAnotherProcessIsNotMoved(t *testing.T) {
 	swapRecord(t, original, "1", "4")
 }
 
+func TestDefaultDirectoryFollowsRacksWithoutLocationFiles(t *testing.T) {
+	original := newSettings(t)
+	withRacks := func(suffix string, racks ...config.Rack) config.RackHost {
+		settings := original
+		settings.Racks, settings.Admin, settings.Path = racks, original.Admin+suffix, original.Path+suffix
+		return settings
+	}
+	commitRecord := func(settings config.RackHost, key string) (previous []byte) {
+		store, records, err := openStore(Options{Settings: settings, Logger: slog.New(slog.DiscardHandler)})
+		requireNoError(t, err)
+		defer store.Close()
+		requireNoError(t, store.Commit(key, []byte("1")))
+		return records[key]
+	}
+	const keyOfRack5 = "5-100-020000000001"
+	commitRecord(withRacks("a", config.Rack{ID: 5}), keyOfRack5)
+	swapRecord(t, original, "", "1")
+	if commitRecord(withRacks("b", config.Rack{ID: 5}, config.Rack{ID: 4}), keyOfRack5) == nil {
+		t.Error("the record of rack 5 is lost after the addition of rack 4")
+	}
+	swapRecord(t, original, "1", "2")
+}
+
 func TestDefaultDirectory(t *testing.T) {
 	settings, stateDirectory := newSettings(t), t.TempDir()
 	t.Setenv("STATE_DIRECTORY", stateDirectory+":/unused")
-	if swapRecord(t, settings, "", "1"); !vmstore.HasFiles(filepath.Join(stateDirectory, "rack-0.0.0.0-1900.data")) {
+	if swapRecord(t, settings, "", "1"); !vmstore.HasFiles(filepath.Join(stateDirectory, "rack1-0.0.0.0-1900.data")) {
 		t.Errorf("%s has no store", stateDirectory)
 	}
 	// No directory can be created below a regular file.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,18 +71,28 @@ func (agent *Agent) callWhenPausable(ctx context.Context, name admin.VMName, app
 }
 
 // ListProbeTargets returns none for an unknown VM.
-func (agent *Agent) ListProbeTargets(_ context.Context, name admin.VMName) ([]packet.ProbeTarget, error) {
+func (agent *Agent) ListProbeTargets(ctx context.Context, name admin.VMName) ([]packet.ProbeTarget, error) {
 	return callOnLoop(agent.loop, func(fabric.Instant) ([]packet.ProbeTarget, error) {
 		snapshot := agent.takeSnapshot(name)
 		if snapshot.detached != nil {
 			snapshot.saved = snapshot.detached.Last
 		}
-		return append([]packet.ProbeTarget{}, snapshot.saved.GuestTargets...), nil
+		return append([]packet.ProbeTarget{}, snapshot.saved.GuestTargets...), checkCaller(ctx, &snapshot.saved.VM)
 	})
 }
 
+// checkCaller refuses a caller that would attach vm in its next rack without its declared IPs. The command line of 0.3 begins
+// both migrate and prepare with admin.ListProbeTargets, so nothing has changed by then.
+func checkCaller(ctx context.Context, vm *admin.VM) error {
+	if vm.IsRestrictive() && admin.MayDropKeys(ctx) {
+		return wrapVMError(vm.GetName(), errors.New("it has ips, which the command line of 0.3 would drop: use that of 0.4. "+
+			"Another Go program must pass on every key of the VM, and set its own User-Agent"))
+	}
+	return nil
+}
+
 // BeginMigration serves admin.BeginMigration.
-func (agent *Agent) BeginMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
+func (agent *Agent) BeginMigration(ctx context.Context, request admin.DepartureRequest) (admin.VM, error) {
 	name := request.VMName
 	defer agent.locks.lockVM(name)()
 	snapshot, err := agent.inspectVM(name)
@@ -102,7 +113,7 @@ func (agent *Agent) BeginMigration(_ context.Context, request admin.DepartureReq
 	case !snapshot.state.IsActive():
 		return admin.VM{}, wrapVMError(name, fmt.Errorf("its state is %s, expected a VM that runs in this rack", snapshot.state))
 	}
-	if err := agent.checkLocation(&snapshot.saved); err != nil {
+	if err := cmp.Or(checkCaller(ctx, &snapshot.saved.VM), agent.checkLocation(&snapshot.saved)); err != nil {
 		return admin.VM{}, err
 	}
 	offer := snapshot.saved.getNextStay()

@@ -9,14 +9,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/tap"
 )
 
@@ -114,11 +112,8 @@ func newAbsenceRecord(name admin.VMName) vmRecord {
 
 func convertReleasedFile(file *decodedRecord, info fs.FileInfo) (admin.VMName, vmRecord) {
 	saved := &file.savedVM
-	switch separateVirtualMACs(&saved.VM); {
+	switch {
 	case file.Detached != nil:
-		if separateVirtualMACs(&file.Detached.Last.VM); file.Detached.Offer != nil {
-			separateVirtualMACs(file.Detached.Offer)
-		}
 		return file.Detached.Last.GetName(), &file.detachedRecord
 	case saved.IsPlaceholder():
 		return saved.GetName(), newAbsenceRecord(saved.GetName())
@@ -134,12 +129,6 @@ func convertReleasedFile(file *decodedRecord, info fs.FileInfo) (admin.VMName, v
 		saved.ImportedFileTime = info.ModTime()
 	}
 	return saved.GetName(), saved
-}
-
-// separateVirtualMACs takes each MAC of VRRP for a learned one, which a released file does not distinguish from a listed one.
-func separateVirtualMACs(vm *admin.VM) {
-	vm.VirtualMACs = slices.DeleteFunc(slices.Clone(vm.MACs), func(mac fabric.MAC) bool { return !packet.IsVRRPMAC(mac) })
-	vm.MACs = slices.DeleteFunc(vm.MACs, packet.IsVRRPMAC)
 }
 
 // readReleasedFile decodes the original with name, or else its copy. If both fail, it returns the error of one that exists.

@@ -45,7 +45,8 @@ func TestReleasedFilesAreConverted(t *testing.T) {
 			return record.State == node.VMSuperseded && record.Failure != ""
 		}},
 		"virtual MAC": {contents{file: `{` + name + `, "macs": ["00:00:5e:00:01:01", "02:00:00:00:00:02"]}`}, nil, func(record decodedRecord) bool {
-			return len(record.MACs) == 1 && len(record.VirtualMACs) == 1 && record.VirtualMACs[0] == 0x5e000101
+			listed, learned := record.SplitMACs()
+			return len(listed) == 1 && len(learned) == 1 && learned[0] == 0x5e000101
 		}},
 	} {
 		files := releasedFiles{originals: t.TempDir(), copies: t.TempDir()}

@@ -55,15 +55,16 @@ func (agent *Agent) UpdateVM(_ context.Context, request admin.UpdateRequest) (ad
 // applyUpdate also removes what the new settings of saved no longer permit.
 func applyUpdate(saved *savedVM, request *admin.UpdateRequest) {
 	setIfPresent(&saved.IPs, request.IPs)
-	setIfPresent(&saved.MACs, request.MACs)
+	listed, learned := saved.SplitMACs()
+	setIfPresent(&listed, request.MACs)
 	setIfPresent(&saved.AllowsDHCPServer, request.AllowsDHCPServer)
 	setIfPresent(&saved.AllowsRouterAdvertisements, request.AllowsRouterAdvertisements)
 	if hasDevice(&saved.VM) && !saved.PermitsAnnouncement(saved.IP) {
 		saved.IP = 0
 	}
-	saved.VirtualMACs = slices.DeleteFunc(saved.VirtualMACs, func(mac fabric.MAC) bool { return saved.IsRestrictive() || slices.Contains(saved.MACs, mac) })
+	saved.SetMACs(listed, slices.DeleteFunc(learned, func(mac fabric.MAC) bool { return saved.IsRestrictive() || slices.Contains(listed, mac) }))
 	saved.GuestTargets = slices.DeleteFunc(saved.GuestTargets, func(target packet.ProbeTarget) bool {
-		return target.MAC != saved.MAC && !slices.Contains(saved.MACs, target.MAC)
+		return target.MAC != saved.MAC && !slices.Contains(listed, target.MAC)
 	})
 }
 

@@ -35,7 +35,7 @@ func selectFault(list []admin.VMStatus, mac fabric.MAC) PortFault {
 	fault := PortAbsent
 	for _, status := range list {
 		switch {
-		case status.MAC != mac && !slices.Contains(status.MACs, mac) && !slices.Contains(status.VirtualMACs, mac):
+		case status.MAC != mac && !slices.Contains(status.MACs, mac):
 		case status.State == node.VMFailed:
 			fault = PortFailed
 		case status.IsDown:

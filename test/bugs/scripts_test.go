@@ -14,9 +14,12 @@ import (
 const (
 	scriptDirectory = "test/bugs/"
 	scriptTimeout   = 15 * time.Minute
-	// The scripts of upgradeGroup in INDEX.tsv need the binary of previousRelease, in releaseVariable.
-	upgradeGroup, previousRelease, releaseVariable = "upgrade", "0e3c786", "EVPN_RELEASE"
 )
+
+// release is an earlier binary that the scripts of a group in INDEX.tsv need. They read its path from variable.
+type release struct{ commit, variable string }
+
+var releasesByGroup = map[string]release{"upgrade": {"0e3c786", "EVPN_RELEASE"}, "upgrade-0.3": {"d932909", "EVPN_PREVIOUS_RELEASE"}}
 
 // listScripts returns the paths of the scripts in INDEX.tsv, relative to repositoryRoot.
 func listScripts(t *testing.T) (paths []string) {
@@ -28,15 +31,15 @@ func listScripts(t *testing.T) (paths []string) {
 	return paths
 }
 
-// buildRelease returns the path in releaseVariable, or else that of a new build. A clone without the history gives a skipReason.
-func buildRelease(t *testing.T) (path, skipReason string) {
+// buildRelease returns the path in earlier.variable, or else that of a new build. A clone without the history gives a skipReason.
+func buildRelease(t *testing.T, earlier release) (path, skipReason string) {
 	t.Helper()
 	const missingCommitExitCode = 3
-	if path = os.Getenv(releaseVariable); path != "" {
+	if path = os.Getenv(earlier.variable); path != "" {
 		return path, ""
 	}
 	path = filepath.Join(t.TempDir(), "evpn")
-	build := exec.Command(repositoryRoot+"/scripts/build-release", previousRelease, path)
+	build := exec.Command(repositoryRoot+"/scripts/build-release", earlier.commit, path)
 	if output, err := build.CombinedOutput(); build.ProcessState.ExitCode() == missingCommitExitCode {
 		return "", string(output)
 	} else if err != nil {
@@ -46,11 +49,11 @@ func buildRelease(t *testing.T) (path, skipReason string) {
 }
 
 // runScript returns the exit code: 0 if the product is right, 1 if the bug shows, and any other after a setup error.
-func runScript(ctx context.Context, path, binaryPath, releasePath string) (output string, exitCode int) {
+func runScript(ctx context.Context, path, binaryPath string, environment []string) (output string, exitCode int) {
 	ctx, cancel := context.WithTimeout(ctx, scriptTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "python3", "-B", filepath.Join(repositoryRoot, path), binaryPath)
-	command.Env = append(os.Environ(), releaseVariable+"="+releasePath)
+	command.Env = environment
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = time.Second
@@ -74,14 +77,18 @@ func TestScripts(t *testing.T) {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	failures, rows := readExpectedFailures(t), readRows(t, "INDEX.tsv")
-	releasePath, skipReason := buildRelease(t)
+	environment, skipReasons := os.Environ(), map[string]string{}
+	for group, earlier := range releasesByGroup {
+		path, skipReason := buildRelease(t, earlier)
+		environment, skipReasons[group] = append(environment, earlier.variable+"="+path), skipReason
+	}
 	for index, path := range listScripts(t) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
 			t.Parallel()
-			if rows[index][0] == upgradeGroup && skipReason != "" {
+			if skipReason := skipReasons[rows[index][0]]; skipReason != "" {
 				t.Skip(skipReason)
 			}
-			output, exitCode := runScript(t.Context(), path, binaryPath, releasePath)
+			output, exitCode := runScript(t.Context(), path, binaryPath, environment)
 			if exitCode != 0 && exitCode != 1 {
 				t.Fatalf("%s has a setup error, exit code %d:\n%s", path, exitCode, output)
 			}

@@ -77,14 +77,19 @@ func (directory *Directory) WriteFile(file FileIndex, offset int, content []byte
 	return directory.writer.runOperation(fileOperation{Path: getFilePath(directory.path, file), Offset: offset, Content: content})
 }
 
-// RemoveFiles deletes the store, and the directory if that has nothing else.
-func (directory *Directory) RemoveFiles() (err error) {
+// RemoveStore deletes the files of a store that is not open, and keeps directory.
+func RemoveStore(directory string) (err error) {
 	for file := range fileCount {
-		if removeErr := os.Remove(getFilePath(directory.path, file)); !errors.Is(removeErr, fs.ErrNotExist) {
+		if removeErr := os.Remove(getFilePath(directory, file)); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}
 	}
-	err = errors.Join(err, directory.lock.Sync())
+	return err
+}
+
+// RemoveFiles deletes the store, and the directory if that has nothing else.
+func (directory *Directory) RemoveFiles() error {
+	err := errors.Join(RemoveStore(directory.path), directory.lock.Sync())
 	_ = unix.Rmdir(directory.path) // It may have other entries, or be a mount point.
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -116,6 +115,9 @@ func newAttachCommand() *cobra.Command {
 		if port.ips != nil && len(vm.IPs) == 0 {
 			return *vm, errors.New("--ips is empty, expected at least one address")
 		}
+		if vm.IsInactive {
+			vm.ReservedMACs = admin.SelectVirtualMACs(vm.MACs)
+		}
 		vm.Namespace = getNamespacePath(vm.Namespace)
 		return options.client.AttachVM(ctx, *vm)
 	})
@@ -160,7 +162,7 @@ func writeVMs(list ...admin.VMStatus) func(io.Writer) error {
 			}
 			rows = append(rows, []field{
 				{"rack", vm.Rack}, {"vni", vm.VNI}, {"mac", vm.MAC}, {"ip", vm.IP}, {"state", vm.State}, {"sequence", sequence},
-				{"device", cmp.Or(vm.TAP, vm.Interface)}, {"macs", joinValues(slices.Concat(vm.MACs, vm.VirtualMACs))},
+				{"device", cmp.Or(vm.TAP, vm.Interface)}, {"macs", joinValues(vm.MACs)},
 				{"ips", joinValues(vm.IPs)}, {"port", port}, {"drops", formatDrops(vm.Drops)}, {"cause", vm.Cause},
 			})
 		}

@@ -201,8 +201,10 @@ func newPrepareCommand() *cobra.Command {
 		if err != nil {
 			return vm, fmt.Errorf("the inactive port is in rack %d, but rack %d does not know of it: %w", vm.Rack, name.Rack, err)
 		}
+		departingMACs, _ := departing.SplitMACs()
+		sourceMACs, _ := source.SplitMACs()
 		// The source refuses an update of its own only from now on.
-		if !portpolicy.Equal(&departing.Policy, &source.Policy) || !slices.Equal(departing.MACs, source.MACs) {
+		if !portpolicy.Equal(&departing.Policy, &source.Policy) || !slices.Equal(departingMACs, sourceMACs) {
 			return vm, fmt.Errorf("the VM was updated meanwhile, so its port in rack %d has the former settings: repeat the update, with --inventory or --to-admin", vm.Rack)
 		}
 		return vm, nil
