@@ -60,7 +60,8 @@ type hypervisor struct {
 // startQEMU starts guest 2, with the options of docs/hosts.md. Its device goes with the process.
 func (nodes *testFabric) startQEMU(host *namespace, name, kernel, options string) *hypervisor {
 	command := exec.Command("ip", "netns", "exec", host.name, "qemu-system-x86_64", "-append", "console=ttyS0 quiet ipv6.disable=1")
-	command.Args = append(command.Args, strings.Fields(fmt.Sprintf("-accel tcg -m 192 -nodefaults -display none -kernel %s -initrd initramfs "+
+	// The memory is 192 MiB and two pages. With a multiple of 64 pages, TCG before QEMU 9.0 can lose writes in a migration (journal/bugs/qemu-guest-panics.md).
+	command.Args = append(command.Args, strings.Fields(fmt.Sprintf("-accel tcg -m 196616k -nodefaults -display none -kernel %s -initrd initramfs "+
 		"-serial file:%[2]s.console -monitor unix:%[2]s.monitor,server,nowait -netdev tap,id=net,ifname=%[2]s,script=no,downscript=no "+
 		"-device virtio-net-pci,netdev=net,romfile=,mac=%v,host_mtu=1390 %s", kernel, name, getGuestMAC(2), options))...)
 	command.Dir, command.Stderr = nodes.directory, os.Stderr

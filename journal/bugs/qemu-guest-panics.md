@@ -1,0 +1,8 @@
+# The QEMU test's guest panics after a migration
+
+`TestQEMUGuestGetsLeaseAndMigrates` once timed out after a migration, with QEMU 7.2. The guest's console had `kernel BUG at mm/slub.c`, a double free under `tcp_ack`. No frame should be able to cause that, but a lost write to memory can.
+
+QEMU has such a fault with TCG, which Nicholas Piggin fixed in 2024. If the size of a RAM block is a multiple of 64 pages, `cpu_physical_memory_sync_dirty_bitmap` clears the dirty bits by words, and does not reset the TLB.
+Later writes to those pages are not copied. The path for other sizes does reset it, so the guest now has 8 KiB more.
+
+This cause is inferred from that patch. The failure was seen once, and was not reproduced.
