@@ -42,10 +42,42 @@ With 300 veth interfaces on three shared cores, in two or three runs of each rel
 
 One iperf3 stream had 1.11 Gbit/s through tc, and 1.26 through netfilter (one run of 2 s each). Subscribing to netlink's notifications would end the polling; that was not built.
 
+## Rules that name no device
+
+The chain described above was replaced. A tester (a model) saved `nft list ruleset` while a VM was attached. The file had `iif "vm1" dup to "evpn5"`, and nft refuses a whole file with an unknown interface, so after a reboot the host had no firewall.
+
+| option | |
+|---|---|
+| write the chain so that nft prints no name | not built. The hook itself names its device, which older kernels require to exist, and a restored rule would copy frames to whatever has that index now |
+| the chain only behind another filter | not built. Each host with a rate limit would still lose its firewall |
+| no netfilter, and fail a VM behind a filter that accepts | not built. That is each VM with libvirt's rate limit |
+| a bridge on the interface | not built. `br_netfilter` would pass the guest's packets through the host's connection tracking and NAT |
+| **a device group that two fixed rules drop, and a macvlan behind another filter** | |
+
+The chain had two jobs, which are now separate. One rule in `inet` and one in `arp` isolate the host for all interfaces, and the group goes with its device, so nothing has to be cleaned up.
+A macvlan in passthru mode takes what a filter has accepted, and tc runs again on it. The option was rejected above because it passes broadcasts up; the rules now drop those.
+
+With 300 veth interfaces on three cores, in three alternating runs:
+
+| | 0.3 | the chain | the group |
+|---|---|---|---|
+| an attach, in ms | 7.3, 7.8, 9.6 | 13.4, 14.2, 13.9 | 9.8, 10.4, 9.3 |
+| idle CPU, in % of a core | 9.6, 9.6, 10.0 | 17.8, 16.0, 17.8 | 10.6, 10.0, 10.0 |
+
+The guess that fewer rules would lower the idle CPU was wrong: with one request for the generation per interface it stayed at 16 to 19%. All of the gain is from sharing that request within a network namespace for 500 ms.
+The sharing first left a hole, which `TestGuestReachesHostOnlyOnRequest` found: a detach just after `nft flush ruleset` skipped the last repair. A detach now always checks.
+
+What is worse than with the chain:
+
+- A filter that is added to a running guest drops its frames for up to 1 s, until the macvlan exists.
+- Without the tc filter, frames other than IP and ARP reach a packet socket that is bound to their EtherType.
+- **Open:** a macvlan reassembles IPv4 multicast and broadcast (`ip_check_defrag`), and the result exceeds the MTU. Behind an accepting filter 0 of 5 such datagrams arrive, and 5 of 5 fragmented unicast ones.
+  Redirecting those fragments in an earlier filter would let a guest bypass its rate limit. The script is `accepting_filter_drops_multicast_fragments`.
+
 ## Detach
 
 Setting the interface down would be enough until some network manager sets it up, so the redirection stays too. Its target is gone, so it drops. `--return-to-host` is the former behavior.
 A detach for a migration does not set it down, because the destination may take the same interface, and its guest must keep the carrier.
 An attach with `--tap` removes a redirection that such a detach has left, since the device then is the guest.
 
-Tests: `test/isolation_test.go`, and the scripts `detach_exposes_host`, `earlier_filter_exposes_host`, `redirection_precedes_rate_limit` and `libvirt_rate_limit_is_bypassed`.
+Tests: `test/isolation_test.go`, and the scripts `saved_ruleset_fails_after_reboot`, `detach_exposes_host`, `earlier_filter_exposes_host`, `redirection_precedes_rate_limit` and `libvirt_rate_limit_is_bypassed`.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -74,6 +75,41 @@ func TestGuestReachesHostOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestAcceptedFramesReachOnlyTheFabric(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "ping", "tc", "nft")
+	host, client := newNamespace(t), newGuest(t, 1)
+	host.expectSuccess("sysctl net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0")
+	host.expectSuccess("ip address add 192.168.0.99/32 dev lo")
+	guest := newVethGuest(t, host, "vnet0", 2)
+	host.expectSuccess("ip link set vnet0 group 7")
+	host.expectSuccess("tc qdisc add dev vnet0 ingress")
+	host.expectSuccess(addAcceptingFilter)
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	nodes.attachGuest(client, 2, "--vni 100 --managed")
+	nodes.attachInterface(host, "vnet0", 1, 2)
+	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
+	guest.runScript("sysctl net.ipv6.conf.eth0.disable_ipv6=0; ip address add fd00::2/64 dev eth0 nodad")
+	guest.waitForSuccess("ping -c 1 -W 1 fd00::1")
+	if !isBroadcastReceived(guest, client) || isBroadcastReceived(guest, host) {
+		t.Error("expected that the guest's broadcast reaches the client, and not the host")
+	}
+	_ = guest.newCommand("ping -c 1 -W 0.3 192.168.0.99").Run() // It only causes the request.
+	if neighbor := guest.expectSuccess("ip neighbor show 192.168.0.99"); strings.Contains(neighbor, "lladdr") {
+		t.Errorf("the host answers the guest's ARP request: %s", neighbor)
+	}
+	// The namespace without the devices stands for the host after a reboot.
+	path := filepath.Join(t.TempDir(), "nftables.conf")
+	requireNoError(t, os.WriteFile(path, []byte(host.expectSuccess("nft list ruleset")), 0o600))
+	newNamespace(t).expectSuccess("nft -f " + path)
+
+	nodes.expectCommand("vm detach --return-to-host"+formatVMFlags(1, 2), 0, "detached")
+	if link := host.expectSuccess("ip link show vnet0"); !strings.Contains(link, "group 7 ") || !isBroadcastReceived(guest, host) {
+		t.Errorf("expected an interface of group 7 whose frames reach the host:\n%s", link)
+	}
+}
+
 func TestRefusedAttachLeavesInterfaceDown(t *testing.T) {
 	t.Parallel()
 	host := newNamespace(t)
@@ -107,7 +143,7 @@ func TestRedirectionOfDeletedInterfaceAffectsNoOther(t *testing.T) {
 	waitUntil(t, "the rack process deletes its own device", func() bool { return !strings.Contains(host.expectSuccess("ip link"), ": evpn") })
 	nodes.attachInterface(host, "vnet0", 1, 3)
 	if ruleset := host.expectSuccess("nft list ruleset"); strings.Count(ruleset, "chain ") != 2 {
-		t.Errorf("expected one chain for each of the two devices:\n%s", ruleset)
+		t.Errorf("expected one chain for IP and one for ARP:\n%s", ruleset)
 	}
 }
 
@@ -138,7 +174,7 @@ func TestInterfaceWithoutNetfilterFailsOnlyBehindOtherFilter(t *testing.T) {
 			return err
 		}
 		t.Cleanup(func() { _ = connection.CloseLasting() })
-		connection.AddTable(&nftables.Table{Family: nftables.TableFamilyNetdev, Name: "evpn", Flags: nftables.TableFlagOwner})
+		connection.AddTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: "evpn", Flags: nftables.TableFlagOwner})
 		return connection.Flush()
 	}); err != nil {
 		t.Fatal(err)

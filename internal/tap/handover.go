@@ -24,7 +24,7 @@ func getHandoverAddress(name string) *net.UnixAddr {
 // HandOver is Release for a guest that migrates. It keeps the carrier up, and the guest's frames queued, for the
 // next Open in any process, for at most HandoverTimeout.
 func (device *Device) HandOver() {
-	device.clearPersistence()
+	device.prepareLastClose()
 	listener, err := openInNamespace(device.location.NamespacePath, func() (*net.UnixListener, error) {
 		if err := device.checkIdentity(); err != nil {
 			return nil, err

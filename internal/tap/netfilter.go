@@ -5,131 +5,107 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
-	"strconv"
-	"strings"
+	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/google/nftables/userdata"
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// A tc filter that accepts a frame ends its classification, as libvirt's policer does for each one within its rate.
-// Such a frame misses the redirection by tc. The kernel runs netfilter's ingress hook after tc and before the host's
-// stack, so a chain there redirects it too. Each of the two also covers the removal of the other (journal/fail-closed-interfaces.md).
+// Netfilter drops the IP and ARP packets that reach the host's stack from a redirected interface, as after the removal of its
+// tc filter. The rules match a device group and name no device, so a saved ruleset loads after a reboot (journal/fail-closed-interfaces.md).
 
-// ownTable has one chain for each redirected interface of a network namespace, which is named after its index.
-var ownTable = &nftables.Table{Family: nftables.TableFamilyNetdev, Name: ownNamePrefix}
+const (
+	// redirectedGroup is the device group of each redirected interface.
+	redirectedGroup = 0x4556
+	// dropPriority precedes the host's own chains, and the defragmentation at -400.
+	dropPriority = -500
+	// arpInputHook is NF_ARP_IN.
+	arpInputHook = 0
+	// ruleCheckInterval lets the interfaces of one network namespace share a check, which costs as much as the rest of Device.Verify.
+	ruleCheckInterval = 500 * time.Millisecond
+)
 
-const chainPrefix = "index"
+var dropComment = userdata.AppendString(nil, userdata.TypeComment, "frames of a guest are not for this host")
 
-// chainRedirector redirects by netfilter, in the network namespace in which it was opened.
-type chainRedirector struct {
+// ruleCheck is a successful check of the rules in the network namespace with namespaceCookie.
+type ruleCheck struct {
+	namespaceCookie uint64
+	checkedAt       time.Time
+}
+
+// lastRuleCheck suffices because a host usually has all of its interfaces in one network namespace.
+var lastRuleCheck atomic.Pointer[ruleCheck]
+
+// hostFirewall has the rules of the network namespace in which it was opened.
+type hostFirewall struct {
+	// connection is nil on a kernel without NETLINK_NETFILTER.
 	connection *nftables.Conn
-	// verified has the last check of each chain, by the index of its interface. Reading a rule costs more than reading the generation.
-	verified map[int]verifiedChain
+	// namespaceCookie is that of Identity, so it may be zero.
+	namespaceCookie uint64
+	// verifiedGeneration is the last generation of the ruleset that had the rules, or 0. Reading it costs less than reading them.
+	verifiedGeneration uint32
 }
 
-// verifiedChain means that a chain had the rule with description in that generation of the ruleset.
-type verifiedChain struct {
-	generation  uint32
-	description string
-}
-
-// errNoNetfilter is the result of redirectInput on a kernel without NETLINK_NETFILTER.
-var errNoNetfilter = errors.New("the kernel has no netfilter")
-
-// openChainRedirector runs in the network namespace. Without netfilter, the result has no connection.
-func openChainRedirector() (chainRedirector, error) {
+// openHostFirewall runs in the network namespace.
+func openHostFirewall(namespaceCookie uint64) (hostFirewall, error) {
 	connection, err := nftables.New(nftables.AsLasting())
 	if errors.Is(err, unix.EPROTONOSUPPORT) {
-		return chainRedirector{}, nil
+		return hostFirewall{}, nil
 	}
-	return chainRedirector{connection, map[int]verifiedChain{}}, err
+	return hostFirewall{connection: connection, namespaceCookie: namespaceCookie}, err
 }
 
-func (redirector chainRedirector) close() {
-	if redirector.connection != nil {
-		_ = redirector.connection.CloseLasting()
+func (firewall *hostFirewall) close() {
+	if firewall.connection != nil {
+		_ = firewall.connection.CloseLasting()
 	}
 }
 
-func getChain(index int) *nftables.Chain {
-	return &nftables.Chain{Table: ownTable, Name: fmt.Sprint(chainPrefix, index)}
-}
-
-// redirectInput makes the interface with toIndex send each frame that tc lets pass on from. After the deletion of
-// that interface, the chain drops them.
-func (redirector chainRedirector) redirectInput(from *netlink.LinkAttrs, toIndex int) error {
-	connection, chain := redirector.connection, getChain(from.Index)
-	if connection == nil {
-		return errNoNetfilter
-	}
-	// A hook follows a name, which from may change, and which another interface may get after its deletion.
-	description := fmt.Sprintf("%s to index %d", from.Name, toIndex)
-	generation, err := connection.GetGen()
-	if err != nil {
-		return err
-	}
-	current := verifiedChain{generation.ID, description}
-	if redirector.verified[from.Index] == current {
+// repairRulesIfDue is repairRules, unless that has just succeeded for any interface of the network namespace.
+func (firewall *hostFirewall) repairRulesIfDue() error {
+	last := lastRuleCheck.Load()
+	if last != nil && firewall.namespaceCookie != 0 && last.namespaceCookie == firewall.namespaceCookie && time.Since(last.checkedAt) < ruleCheckInterval {
 		return nil
 	}
-	if rules, err := connection.GetRules(ownTable, chain); err == nil && len(rules) == 1 && bytes.Equal(rules[0].UserData, encodeComment(description)) {
-		redirector.verified[from.Index] = current
+	return firewall.repairRules()
+}
+
+// repairRules adds the rules that are missing.
+func (firewall *hostFirewall) repairRules() error {
+	if firewall.connection == nil {
+		return errors.New("the kernel has no netfilter")
+	}
+	generation, err := firewall.connection.GetGen()
+	if err == nil && generation.ID != firewall.verifiedGeneration {
+		err = errors.Join(firewall.repairChain(nftables.TableFamilyINet, nftables.ChainHookPrerouting), firewall.repairChain(nftables.TableFamilyARP, nftables.ChainHookRef(arpInputHook)))
+	}
+	if err == nil {
+		firewall.verifiedGeneration = generation.ID
+		lastRuleCheck.Store(&ruleCheck{firewall.namespaceCookie, time.Now()})
+	}
+	return err
+}
+
+func (firewall *hostFirewall) repairChain(family nftables.TableFamily, hook *nftables.ChainHook) error {
+	connection, table := firewall.connection, &nftables.Table{Family: family, Name: ownNamePrefix}
+	chain := &nftables.Chain{Table: table, Name: "guests", Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityRef(dropPriority)}
+	if rules, err := connection.GetRules(table, chain); err == nil && slices.ContainsFunc(rules, func(rule *nftables.Rule) bool { return bytes.Equal(rule.UserData, dropComment) }) {
 		return nil
 	}
-	connection.AddTable(ownTable)
-	if _, err := connection.ListChain(ownTable, chain.Name); err == nil {
-		connection.DelChain(chain)
-	}
-	chain.Type, chain.Hooknum, chain.Priority, chain.Device = nftables.ChainTypeFilter, nftables.ChainHookIngress, nftables.ChainPriorityRef(math.MaxInt32), from.Name
-	connection.AddRule(&nftables.Rule{Table: ownTable, Chain: connection.AddChain(chain), UserData: encodeComment(description), Exprs: []expr.Any{
-		&expr.Meta{Key: expr.MetaKeyIIF, Register: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.NativeEndian.AppendUint32(nil, uint32(from.Index))},
-		&expr.Immediate{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, uint32(toIndex))},
-		&expr.Dup{RegDev: 1, IsRegDevSet: true},
+	// Another process may add the rule concurrently.
+	connection.AddTable(table)
+	connection.FlushChain(connection.AddChain(chain))
+	connection.AddRule(&nftables.Rule{Table: table, Chain: chain, UserData: dropComment, Exprs: []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyIIFGROUP, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.NativeEndian.AppendUint32(nil, redirectedGroup)},
 		&expr.Verdict{Kind: expr.VerdictDrop},
 	}})
-	return connection.Flush()
-}
-
-func encodeComment(text string) []byte { return userdata.AppendString(nil, userdata.TypeComment, text) }
-
-// removeChain does nothing if the interface with index has none.
-func (redirector chainRedirector) removeChain(index int) {
-	if redirector.connection != nil {
-		redirector.connection.DelChain(getChain(index))
-		_ = redirector.connection.Flush()
+	if err := connection.Flush(); err != nil {
+		return fmt.Errorf("add the table of family %d: %w", family, err)
 	}
-}
-
-// removeUnusedChains removes the chains of deleted interfaces, which the kernel keeps. It runs in the network namespace
-// of redirector. What an error leaves is removed by the next call.
-func (redirector chainRedirector) removeUnusedChains() {
-	if redirector.connection == nil {
-		return
-	}
-	chains, err := redirector.connection.ListChainsOfTableFamily(ownTable.Family)
-	if err != nil {
-		return
-	}
-	// A list of all links would cost several kilobytes for each.
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return
-	}
-	defer unix.Close(socket)
-	for _, chain := range chains {
-		index, err := strconv.Atoi(strings.TrimPrefix(chain.Name, chainPrefix))
-		if err != nil || chain.Table.Name != ownTable.Name {
-			continue
-		}
-		var request unix.Ifreq
-		if request.SetUint32(uint32(index)); errors.Is(unix.IoctlIfreq(socket, unix.SIOCGIFNAME, &request), unix.ENODEV) {
-			redirector.removeChain(index)
-		}
-	}
+	return nil
 }

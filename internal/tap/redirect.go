@@ -29,29 +29,30 @@ const (
 
 // redirection is the state of a Device with Location.IsInterface.
 type redirection struct {
-	// handle and chains are bound to the network namespace of guestIndex, the hypervisor's interface, and of ownIndex, the second device.
+	// handle and firewall are bound to the network namespace of guestIndex, the hypervisor's interface, and of ownIndex, the second device.
 	handle               *netlink.Handle
-	chains               chainRedirector
+	firewall             hostFirewall
 	guestIndex, ownIndex int
 	// wasRedirected and wasUp describe the interface before Open.
 	wasRedirected, wasUp bool
+	// formerGroup is its device group then, or the default if that was redirectedGroup.
+	formerGroup int
 }
 
 func getOwnName(guestIndex int) string { return fmt.Sprint(ownNamePrefix, guestIndex) }
 
-// openRedirection runs in the network namespace of the interface with guestIndex, and changes nothing.
-func openRedirection(guestIndex int) (*redirection, error) {
+// openRedirection runs in the network namespace of the interface with identity, and changes nothing.
+func openRedirection(identity Identity) (*redirection, error) {
 	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, err
 	}
-	opened := &redirection{handle: handle, guestIndex: guestIndex}
-	var filters []*netlink.U32
+	opened := &redirection{handle: handle, guestIndex: identity.Index}
 	if err = handle.SetSocketTimeout(netlinkTimeout); err == nil {
-		filters, _, err = listFilters(handle, guestIndex)
+		err = opened.readFormerState()
 	}
-	if opened.wasRedirected = len(filters) > 0; err == nil {
-		opened.chains, err = openChainRedirector()
+	if err == nil {
+		opened.firewall, err = openHostFirewall(identity.NamespaceCookie)
 	}
 	if err != nil {
 		opened.close()
@@ -60,9 +61,23 @@ func openRedirection(guestIndex int) (*redirection, error) {
 	return opened, nil
 }
 
+func (redirection *redirection) readFormerState() error {
+	guest, err := redirection.handle.LinkByIndex(redirection.guestIndex)
+	if err != nil {
+		return err
+	}
+	filters, _, err := listFilters(redirection.handle, redirection.guestIndex)
+	group := guest.Attrs().Group
+	if group != redirectedGroup {
+		redirection.formerGroup = int(group)
+	}
+	redirection.wasRedirected, redirection.wasUp = len(filters) > 0 || group == redirectedGroup, guest.Attrs().Flags&net.FlagUp != 0
+	return err
+}
+
 // removeFormerRedirection undoes Release for a TAP device that was a hypervisor's interface, and is now a guest itself.
-func removeFormerRedirection(index int) error {
-	former, err := openRedirection(index)
+func removeFormerRedirection(identity Identity) error {
+	former, err := openRedirection(identity)
 	if err != nil {
 		return err
 	}
@@ -71,11 +86,11 @@ func removeFormerRedirection(index int) error {
 		return nil
 	}
 	former.remove()
-	return former.handle.LinkSetUp(newLink(index))
+	return former.handle.LinkSetUp(newLink(identity.Index))
 }
 
 func (device *Device) openInterface() error {
-	opened, err := openRedirection(device.Identity.Index)
+	opened, err := openRedirection(device.Identity)
 	if err != nil {
 		return err
 	}
@@ -99,11 +114,9 @@ func (device *Device) openInterface() error {
 	} else if err != nil {
 		return fmt.Errorf("create TAP device %s: %w", device.name, err)
 	}
-	device.redirection, opened.wasUp = opened, guest.Attrs().Flags&net.FlagUp != 0
+	device.redirection = opened
 	if err = device.connectLinks(guest); err != nil {
 		device.restoreInterface()
-	} else if !opened.wasRedirected {
-		opened.chains.removeUnusedChains()
 	}
 	return err
 }
@@ -153,9 +166,11 @@ func (device *Device) connectLinks(guest netlink.Link) error {
 	return handle.LinkSetUp(guest)
 }
 
-// clearPersistence makes the kernel delete the second device of an interface with its last descriptor.
-func (device *Device) clearPersistence() {
+// prepareLastClose makes the kernel delete the second device of an interface with its last descriptor.
+func (device *Device) prepareLastClose() {
 	if device.redirection != nil {
+		// No further check may follow. Verify has reported an error that matters.
+		_ = device.redirection.firewall.repairRules()
 		// It fails if the device is gone.
 		_ = unix.IoctlSetInt(device.Descriptor, unix.TUNSETPERSIST, 0)
 	}
@@ -174,7 +189,8 @@ func (redirection *redirection) repair() error {
 	if err != nil {
 		return fmt.Errorf("find %s: %w", getOwnName(redirection.guestIndex), err)
 	}
-	if err := errors.Join(redirection.redirectInput(own.Attrs(), redirection.guestIndex), redirection.redirectInput(guest.Attrs(), redirection.ownIndex)); err != nil {
+	firewallErr := redirection.firewall.repairRulesIfDue()
+	if err := errors.Join(redirectInput(handle, own, redirection.guestIndex, firewallErr), redirectInput(handle, guest, redirection.ownIndex, firewallErr)); err != nil {
 		return err
 	}
 	if own.Attrs().Flags&net.FlagUp == 0 {
@@ -185,15 +201,26 @@ func (redirection *redirection) repair() error {
 	return nil
 }
 
-// redirectInput needs netfilter only behind another program's tc filter.
-func (redirection *redirection) redirectInput(from *netlink.LinkAttrs, toIndex int) error {
-	chainErr := redirection.chains.redirectInput(from, toIndex)
-	hasOtherFilter, err := redirectByFilter(redirection.handle, from.Index, toIndex)
-	switch {
-	case err != nil:
+// redirectInput needs netfilter, whose repair has returned firewallErr, only behind another program's tc filter.
+func redirectInput(handle *netlink.Handle, from netlink.Link, toIndex int, firewallErr error) error {
+	attributes := from.Attrs()
+	if attributes.Group != redirectedGroup {
+		if err := handle.LinkSetGroup(from, redirectedGroup); err != nil {
+			return fmt.Errorf("set the group of %s: %w", attributes.Name, err)
+		}
+	}
+	hasOtherFilter, err := redirectByFilter(handle, attributes.Index, toIndex)
+	if err != nil {
 		return fmt.Errorf("redirect frames with tc, which needs sch_ingress, cls_u32 and act_mirred: %w", err)
-	case hasOtherFilter && chainErr != nil:
-		return fmt.Errorf("redirect frames behind the other tc filter of %s, which needs nf_tables and nft_dup_netdev: %w", from.Name, chainErr)
+	}
+	if !hasOtherFilter {
+		return nil
+	}
+	if err = firewallErr; err == nil {
+		err = redirectByMacvlan(handle, attributes.Index, toIndex)
+	}
+	if err != nil {
+		return fmt.Errorf("redirect frames behind the other tc filter of %s, which needs nf_tables and macvlan: %w", attributes.Name, err)
 	}
 	return nil
 }
@@ -206,12 +233,13 @@ func (redirection *redirection) setGuestDown() {
 // remove returns the interface to the host.
 func (redirection *redirection) remove() {
 	_ = redirection.handle.FilterDel(newFilter(redirection.guestIndex, filterPriority))
-	redirection.chains.removeChain(redirection.guestIndex)
+	removeMacvlan(redirection.handle, redirection.guestIndex)
+	_ = redirection.handle.LinkSetGroup(newLink(redirection.guestIndex), redirection.formerGroup)
 }
 
 func (redirection *redirection) close() {
 	redirection.handle.Close()
-	redirection.chains.close()
+	redirection.firewall.close()
 }
 
 func newLink(index int) netlink.Link {
