@@ -177,3 +177,20 @@ racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}], vms: [{
 	startRack()
 	nodes.expectCommand("vm list"+formatVMFlags(1, 1), 0, "fd00::1")
 }
+
+func TestUpdateByInventoryReachesPreparedPort(t *testing.T) {
+	t.Parallel()
+	nodes := startInventoryFabric(t, twoSiteNodes)
+	const vm = " --vni 100 --mac 02:00:00:00:00:02" + asOperator
+	nodes.expectCommand("vm prepare --rack 2 --to-rack 3"+vm, 0, "prepared in rack 3")
+	nodes.expectCommand("vm update --rack 2 --ips 10.1.0.2,fd00::2"+vm, 0, "updated in rack 2")
+
+	// An update that cannot reach the destination changes neither port.
+	nodes.killNode("racks-2")
+	nodes.expectCommand("vm update --rack 2 --ips 10.1.0.2,fd00::3"+vm, 2, "migration to rack 3 is prepared")
+	nodes.expectCommand("vm list --rack 2"+vm, 0, "fd00::2")
+	nodes.startMember("racks-2")
+	nodes.waitForOutput("vm list --rack 3"+vm, "inactive")
+	nodes.expectCommand("vm activate --rack 3"+vm, 0, "activated")
+	nodes.expectCommand("vm wait --rack 3"+vm, 0, "fd00::2")
+}
