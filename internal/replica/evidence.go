@@ -47,6 +47,17 @@ func (h history) join(other history) history {
 	return joined
 }
 
+// joinCache holds the last result of history.join. A switch joins each import with a feed's history at once, and nearly
+// all imports have the same one. So they also share the memory of their gaps.
+type joinCache struct{ left, right, joined history }
+
+func (cache *joinCache) get(left, right history) history {
+	if left != cache.left || right != cache.right {
+		*cache = joinCache{left, right, left.join(right)}
+	}
+	return cache.joined
+}
+
 // provesWithdrawal reports whether segment, a whole table with this history, has had record and has it no longer.
 // held is as in wire.Origin. segment may be nil.
 func (h history) provesWithdrawal(segment *table.Segment, record suspect, held fabric.Span) bool {
