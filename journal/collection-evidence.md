@@ -57,11 +57,32 @@ The first build had gaps, and kept every record without evidence whose rack had 
 
 **A deleted address can return.** Take a switch that gets a record, and is cut off. A reflector restarts, the floor passes, the rack loses its links, and the switch returns.
 In one history the restarted reflector had acknowledged the record alone, and its disk is old. In the other its disk is intact, and the record was deleted and collected.
-Every node in reach has the same state in both, because an old disk looks like a current one and a collected tombstone leaves nothing. Guarantee 4 requires the record in the first, so it returns in the second, until its rack answers or it ages out.
-An old disk is such a holder too. The explorer has no racks, so its oracle accepts that return after any restart of a reflector (`forgetDeletion`).
-The window is narrow: the holder must have had the record only within a gap, or the tables that had it must be out of reach. In 310000646 and 320000414 every disk is old, and a switch with the evidence returns after the verdict. In 300000028, with a retention of 1.5 s, the holder had the record only within a gap.
+Every node in reach has the same state in both, because an old disk looks like a current one and a collected tombstone leaves nothing. An old disk is such a holder too.
 
-Two changes would narrow it, and neither was tried. A switch that returns with evidence could refuse such a record instead of trusting the reflector. And the racks' answers could be stored.
+That shows that one answer must serve both histories, but not which. An earlier version of this entry said that guarantee 4 requires the record, and widened the explorer's oracle for that.
+But excuse 7 counts a copy that was away for the retention as lost, and allows the return only while no reachable node knows of the collection. A reflector with a suspect always knows.
+So the return is a bug, and the oracle is that of 0.3 again. The search with an isolation, a deletion, two ticks and a restart fails in 39 steps, and is an expected failure (`TestKnownReturnOfADeletedAddress`).
+`TestSmall/collection` searches any four of those five events, so no search goes beyond that counterexample with all five. The large searches and long walks were not run with this oracle, and may find it too.
+
+Five rules were tried on 32 saved scenarios of this class and the two seeds, with one timing stream each. To *hold out* is to keep the suspect in memory, and to serve without it.
+
+| rule for a suspect without evidence | 310000646, 320000414 | saved scenarios |
+|---|---|---|
+| hold it out until its rack answers | both right | `sweep-after-discarded-tables` loses 20 addresses, and `only-copy-behind-floor-links-down` 7 |
+| the same, only for the own disk | both right | the same |
+| hold it out until every switch is heard | both right | `sweep-after-discarded-tables` loses 20 |
+| the same, only for the own disk | both right | the same |
+| merge it, and tell each switch first that it is unproven (chosen) | the first is wrong in 3 of 8 streams instead of 8, with 1 violation instead of 4 or 5; the second is unchanged | all pass |
+
+Holding out fails because a reflector that serves without a record of its own disk has lost it, whether or not its rack can receive traffic. The chosen rule removes only on evidence.
+It does nothing if no table has any, as in 320000414 and the shrunk forms of both seeds (`deleted-address-returns-from-a-gap` and `-from-old-disks`). The unproven records are in memory, so a restart of every reflector forgets them.
+
+Not tried: to hold a record out only if a connected switch imports its tenant segment and lacks it, and to store the racks' answers.
+
+**A rack's denial can precede the next route** (330000349, `denial-precedes-route-of-moved-address`, 16 of 30 streams). No repair was tried.
+
+**A starting switch can skip a side** (320000283, `join-skips-side-between-two-partitions`, every stream). A VM is created on the far side of a partition, and a second partition starts 0.5 s before the first ends.
+The switch completes without it 1.5 s later. The commit before this design has the same fault, and no repair was tried.
 
 **A join can wait 1.5 s** for a serving reflector that has found its disk old (`discarded-disk-serves-before-the-rack-announces`, 3 of 30 streams). Only the tenant segments with suspects would have to wait.
 

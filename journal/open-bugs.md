@@ -7,9 +7,9 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A restarted node skips the far side of a partition | `join-waits-for-second-recovery` | |
-| An answer precedes the rack's announcement | `join-precedes-own-deletion` | restarted racks, and a rack without a link: only read |
-| A deleted address returns without evidence | | a [design limit](collection-evidence.md#what-remains) |
+| A restarted node skips the far side of a partition | `join-waits-for-second-recovery`, `join-skips-side-between-two-partitions` | |
+| An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
+| A deleted address returns without evidence | `deleted-address-returns-from-old-disks`, `deleted-address-returns-from-a-gap`, `explore.TestKnownReturnOfADeletedAddress` | |
 | A restarted switch takes an older location | `source-skipped-during-own-isolation` | |
 | Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |

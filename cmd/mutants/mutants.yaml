@@ -268,7 +268,7 @@
   file: internal/replica/client_copies.go
   old: "source.suspectBelow, source.origin, source.isPartial = c.floor, imported.getOrigin(), true"
   new: "source.isPartial = true"
-  explore: TestSmall/collection
+  test: internal/edge TestTableThatIsBehindSuppliesItsOldRecordsOnlyAsSuspects
 - name: switch-behind-the-floor-does-not-sweep
   file: internal/replica/client_staging.go
   old: "!imported.isComplete || !c.reportLacking(now, imported, choice.preferred) {"
@@ -520,6 +520,16 @@
   old: "return !isDenied || record.getClaimTime() > claimedAt"
   new: "return !isDenied || claimedAt < 0"
   test: internal/edge TestSweepRemovesOnlyWhatAReflectorDenies
+- name: returning-switch-is-not-asked-about-unproven-records
+  file: internal/replica/server_peers.go
+  old: "p.sendUnproven(s.unproven.listSorted())"
+  new: "p.sendUnproven(nil)"
+  test: internal/replica TestSwitchThatReturnsAfterTheVerdictWithdrawsAnUnprovenRecord
+- name: switch-with-evidence-takes-an-unproven-record
+  file: internal/replica/client_sweep.go
+  old: "; message.IsMerged && "
+  new: "; false && "
+  test: internal/edge TestUnprovenRecordIsRefusedOnlyByATableThatHasHadIt
 - name: denial-leaves-no-tombstone
   file: internal/replica/server_suspects.go
   old: " || len(known.holders) > 0)"

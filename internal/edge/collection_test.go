@@ -93,6 +93,23 @@ func TestTableThatFallsBehindIsOfferedAgain(t *testing.T) {
 	}
 }
 
+func TestTableThatIsBehindSuppliesItsOldRecordsOnlyAsSuspects(t *testing.T) {
+	f, copyCount, suspectCount := newConvergedFixture(t), 0, 0
+	floor := f.edge.device.Clock.Read(f.Now).Add(time.Minute)
+	f.reflector.OnMessage = func(message wire.Message) {
+		switch message := message.(type) {
+		case *wire.Addresses:
+			copyCount += len(message.Records)
+		case *wire.Suspects:
+			suspectCount += len(message.Addresses)
+		}
+	}
+	f.send(&wire.Progress{VerifiedAt: floor.Add(time.Minute), Floor: floor})
+	if f.send(&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: testVNI}}}); copyCount != 0 || suspectCount == 0 {
+		t.Errorf("the answer has %d copies and %d suspects, expected only suspects", copyCount, suspectCount)
+	}
+}
+
 func newDenial(records ...fabric.Address) *wire.Denial {
 	return &wire.Denial{Records: wire.Records{Addresses: records}}
 }
@@ -113,6 +130,22 @@ func TestInquiryIsDeniedOnlyByATableThatHasHadTheRecord(t *testing.T) {
 		f.send(&wire.Gaps{Gaps: step.gaps}, &wire.Progress{VerifiedAt: f.edge.device.Clock.Read(f.Now)})
 		if f.send(&wire.Suspects{Records: wire.Records{Addresses: []fabric.Address{step.record}}}); isDenied != step.isDenied {
 			t.Errorf("%s: the suspect is denied: %t, expected %t", name, isDenied, step.isDenied)
+		}
+	}
+}
+
+func TestUnprovenRecordIsRefusedOnlyByATableThatHasHadIt(t *testing.T) {
+	unproven := remoteAddress
+	unproven.MAC += 8
+	for name, step := range map[string]struct {
+		gaps     fabric.Gaps
+		expected fabric.RackID
+	}{"no gap": {"", fabric.NoRack}, "in a gap": {fabric.Gaps("").Add(fabric.Span{End: math.MaxInt64}), unproven.Rack}} {
+		f, records := newConvergedFixture(t), []fabric.Address{unproven}
+		f.send(&wire.Gaps{Gaps: step.gaps}, &wire.Progress{VerifiedAt: f.edge.device.Clock.Read(f.Now)})
+		f.send(&wire.Suspects{Origin: wire.Origin{IsMerged: true}, Records: wire.Records{Addresses: records}}, &wire.Addresses{Records: records})
+		if record, _ := f.edge.tenants.Find(testVNI).Get(unproven.MAC); record.Location() != step.expected {
+			t.Errorf("%s: the address is in rack %d, expected %d", name, record.Location(), step.expected)
 		}
 	}
 }

@@ -92,7 +92,6 @@ type view struct {
 	sessions [nodeCount]sessionState
 	// Of a switch's retention only Horizon is set. stored is a reflector's disk, which keeps the records that are suspects.
 	table, stored disk
-	hasSuspects   bool
 	// hasTable means that a reflector has recovered, or that a switch has a complete import.
 	hasTable bool
 	// isComplete means that nothing is outstanding from any source that is not skipped.

@@ -221,9 +221,8 @@ func (h *reflectorHost) fillView(v *view) {
 	if v.stored = v.table; h.server.HasSuspects() && !v.hasTable {
 		v.stored = h.stored
 	}
-	v.hasSuspects = h.server.HasSuspects()
 	v.requiresMesh = h.requiresMesh && !v.hasTable
-	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive || h.server.IsRestoring() || v.hasSuspects && h.server.Tracker.HasFlushedSources()
+	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive || h.server.IsRestoring() || h.server.HasSuspects() && h.server.Tracker.HasFlushedSources()
 }
 
 // reflectorSession implements replica.Session and durability.Session.

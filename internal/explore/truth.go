@@ -23,8 +23,6 @@ type truth struct {
 	// that holder stops, or is unreachable while a source is skipped.
 	recovering nodeSet
 	required   [nodeCount][nodeCount]version
-	// hasRestarted means that some reflector has, so a table may never have had an old record that it lacks.
-	hasRestarted bool
 	// The remaining fields describe the time since the last final state. expired has the nodes whose copy was
 	// away for a retention, or came from such a node.
 	expired                 nodeSet
@@ -120,7 +118,7 @@ func (f *Fabric) recordCrash(s *State, node nodeIndex, remaining *disk) {
 	t.finishRecovery(node)
 	if !node.isReflector() {
 		t.expired &^= 1 << node
-	} else if t.hasRestarted = true; *remaining != f.getView(s, node).table {
+	} else if *remaining != f.getView(s, node).table {
 		if t.hasLostDisk = true; *remaining != (disk{}) && max(remaining.retention.VerifiedAt, startTime) < getFabricTime(s.tick) {
 			t.expired |= 1 << node
 		}
@@ -159,9 +157,6 @@ func (f *Fabric) checkEffects(s *State, node nodeIndex, in input, previous *view
 	if in.kind == inputReceive && t.expired.contains(in.peer) && (after > before || !node.isReflector() && !previous.hasTable) {
 		t.expired |= 1 << node
 	}
-	if previous.hasSuspects && after.isLive() && after > before && (in.kind == inputTimer || in.kind == inputTick) && t.hasRestarted {
-		t.forgetDeletion(after)
-	}
 	if in.isSilent {
 		t.hasSkipped = true
 	}
@@ -183,21 +178,6 @@ func (f *Fabric) checkEffects(s *State, node nodeIndex, in input, previous *view
 		if !node.isReflector() {
 			// A switch that has left is its own holder, until a retention has passed.
 			t.required[node][node] = t.highest[node]
-		}
-	}
-}
-
-// forgetDeletion follows the merge of the suspect kept. No table has proven its withdrawal, so no node can tell it from
-// the only copy of a live record.
-func (t *truth) forgetDeletion(kept version) {
-	if kept >= t.collected {
-		return
-	}
-	t.collected, t.collectedAt = 0, 0
-	for node := range nodeCount {
-		t.highest[node] = min(t.highest[node], kept)
-		for holder := range nodeCount {
-			t.required[node][holder] = min(t.required[node][holder], kept)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/table"
@@ -18,6 +19,11 @@ const suspectTimeout = 20 * denialTime
 
 func (imported *Import) getOrigin() wire.Origin {
 	return wire.Origin{Held: fabric.Span{Start: imported.lateClaimAt, End: imported.verifiedAt}}
+}
+
+// getWithdrawalTime returns the time for a tombstone that a reflector's will replace: the earliest that is not collectable.
+func (c *Client) getWithdrawalTime(imported *Import) fabric.Timestamp {
+	return max(imported.verifiedAt, c.floor.Add(time.Second))
 }
 
 // recordClaim follows the merge of a live record into the complete table of imported.
@@ -71,8 +77,12 @@ func (f *Feed) answerInquiry(now fabric.Instant, message *wire.Suspects) {
 		imported := c.host.FindImport(record.getKey().VNI)
 		switch address, isAddress := record.(*suspectAddress); {
 		case imported != nil && imported.provesWithdrawal(&imported.Segment, record, message.Held):
-			record.appendTo(&denial.Records)
-		case isAddress && c.config.Racks.Contains(address.Rack):
+			if record.appendTo(&denial.Records); message.IsMerged && record.compareWith(&imported.Segment) == relationAbsent {
+				// The record follows in the stream, ahead of the reflector's tombstone.
+				record.withdrawFromImport(now, c, imported)
+				c.revokeConfirmations(imported, ^feedMask(0))
+			}
+		case isAddress && !message.IsMerged && c.config.Racks.Contains(address.Rack):
 			if imported = c.findImport(now, address.VNI, address.Rack); imported != nil {
 				c.host.VerifyAddress(now, imported, &address.Address)
 			}

@@ -116,6 +116,8 @@ type suspect interface {
 	mergeInto(now fabric.Instant, s *Server, source *Peer)
 	// withdraw merges its tombstone.
 	withdraw(now fabric.Instant, s *Server)
+	// withdrawFromImport is withdraw on a switch.
+	withdrawFromImport(now fabric.Instant, c *Client, imported *Import)
 }
 
 func listSuspects(records *wire.Records) iter.Seq[suspect] {
@@ -173,11 +175,19 @@ func (a *suspectAddress) mergeInto(now fabric.Instant, s *Server, source *Peer) 
 	}
 }
 
-// withdraw writes a timeout, because only the rack knows whether the VM is deleted.
-func (a *suspectAddress) withdraw(now fabric.Instant, s *Server) {
+// newTombstone returns a timeout, because only the rack knows whether the VM is deleted.
+func (a *suspectAddress) newTombstone(withdrawnAt fabric.Timestamp) *fabric.Address {
 	tombstone := a.Address
-	tombstone.Withdraw(s.GetWithdrawalTime(now), true)
-	s.MergeAddress(now, &tombstone)
+	tombstone.Withdraw(withdrawnAt, true)
+	return &tombstone
+}
+
+func (a *suspectAddress) withdraw(now fabric.Instant, s *Server) {
+	s.MergeAddress(now, a.newTombstone(s.GetWithdrawalTime(now)))
+}
+
+func (a *suspectAddress) withdrawFromImport(now fabric.Instant, c *Client, imported *Import) {
+	c.host.MergeAddress(now, imported, a.newTombstone(c.getWithdrawalTime(imported)), true)
 }
 
 type suspectBinding struct{ fabric.Binding }
@@ -216,8 +226,16 @@ func (b *suspectBinding) mergeInto(now fabric.Instant, s *Server, _ *Peer) {
 	s.MergeBinding(now, &b.Binding)
 }
 
-func (b *suspectBinding) withdraw(now fabric.Instant, s *Server) {
+func (b *suspectBinding) newTombstone(withdrawnAt fabric.Timestamp) *fabric.Binding {
 	tombstone := b.Binding
-	tombstone.WithdrawnAt = max(1, s.GetWithdrawalTime(now).Seconds())
-	s.MergeBinding(now, &tombstone)
+	tombstone.WithdrawnAt = max(1, withdrawnAt.Seconds())
+	return &tombstone
+}
+
+func (b *suspectBinding) withdraw(now fabric.Instant, s *Server) {
+	s.MergeBinding(now, b.newTombstone(s.GetWithdrawalTime(now)))
+}
+
+func (b *suspectBinding) withdrawFromImport(now fabric.Instant, c *Client, imported *Import) {
+	c.host.MergeBinding(now, imported, b.newTombstone(c.getWithdrawalTime(imported)))
 }

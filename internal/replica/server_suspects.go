@@ -31,6 +31,8 @@ type suspects struct {
 	// The present pass has yet to review the first unreviewedCount of queue, and may ask about inquiryCount more.
 	unreviewedCount, inquiryCount int
 	reviewedAt                    fabric.Instant
+	// merged holds the records that the present step has merged without evidence.
+	merged []unprovenRecord
 	// postponedCount counts the suspects with isPostponed.
 	postponedCount int
 	// hasOwnRecords means that some suspect was in the table or on the disk.
@@ -196,8 +198,7 @@ func (s *Server) sendInquiry(records []suspect, origin wire.Origin, includesMesh
 		}
 		inquiry := wire.Suspects{Origin: origin}
 		for _, record := range records {
-			segment := s.segments.Get(record.getKey().VNI)
-			if p.isReflector || p.Racks.Contains(record.getRack()) || segment != nil && p.subscriptions.contains(segment.ordinal) {
+			if p.mayJudge(record) {
 				record.appendTo(&inquiry.Records)
 			}
 		}
@@ -207,11 +208,18 @@ func (s *Server) sendInquiry(records []suspect, origin wire.Origin, includesMesh
 	}
 }
 
+// mayJudge reports whether p is a reflector, or a switch that has the rack of record or imports its tenant segment.
+func (p *Peer) mayJudge(record suspect) bool {
+	segment := p.server.segments.Get(record.getKey().VNI)
+	return p.isReflector || p.ImportsAll || p.Racks.Contains(record.getRack()) || segment != nil && p.subscriptions.contains(segment.ordinal)
+}
+
 // receiveDenial passes a switch's on to the mesh, because the inquiry may be another reflector's.
 func (p *Peer) receiveDenial(now fabric.Instant, message *wire.Denial) {
 	s := p.server
 	for record := range listSuspects(&message.Records) {
 		s.applyDenial(now, record)
+		s.withdrawUnproven(now, record)
 	}
 	for _, other := range s.reflectors {
 		if !p.isReflector && other.isIntroduced {
@@ -287,7 +295,9 @@ func (s *Server) sendDenials() {
 
 // reviewSuspects runs one step of a pass, and reports whether another is due.
 func (s *Server) reviewSuspects(now fabric.Instant) (hasWork bool) {
-	s.releaseDenials(now)
+	if s.releaseDenials(now); s.unproven != nil && s.hasMeshHeardSwitches() {
+		s.unproven = nil
+	}
 	set, interval := &s.suspects, reviewInterval+time.Duration(len(s.suspects.queue))*reviewDelay
 	if !s.HasSuspects() {
 		s.isReadinessDue, set.hasOwnRecords, interval = s.isReadinessDue || set.hasOwnRecords, false, idleReviewInterval
@@ -327,6 +337,8 @@ func (s *Server) reviewSuspects(now fabric.Instant) (hasWork bool) {
 		known.askedAt, known.repeatedAt, known.hasReachedAll = cmp.Or(known.askedAt, now), now, isFlushed
 	}
 	s.sendInquiry(inquiry, origin, true)
+	s.recordUnproven(set.merged, true)
+	set.merged = nil
 	s.sendDenials()
 	return set.unreviewedCount > 0 || !s.HasSuspects() && len(set.hasRack) > 0
 }
@@ -361,6 +373,8 @@ func (s *Server) applyVerdict(now fabric.Instant, known *suspicion) (isDecided b
 		return false
 	case !isAnswered:
 		return false
+	default:
+		s.suspects.merged = append(s.suspects.merged, unprovenRecord{record, known.origin})
 	}
 	s.suspects.remove(known)
 	record.mergeInto(now, s, known.source)

@@ -94,7 +94,7 @@ func listMessages(count int) []Message {
 		&Progress{Cursor: Cursor{Incarnation: 1, Index: 2, OfferedCount: 3}, Floor: 1 << 62, VerifiedAt: 1<<62 + 1, StoredAt: 1<<62 + 2, HasHeardSwitches: true},
 		&Marker{ID: 1 << 63, Asked: makeIDs[fabric.RouterID](3), Answered: makeIDs[fabric.RouterID](2), Age: 1 << 62}, &Marker{ID: 1, NeedsRoutes: true},
 		&MarkerAck{ID: 1 << 63, IsPartial: true, Wait: 1 << 61}, &MarkerAck{IsAborted: true}, &Revocation{},
-		&Suspects{Origin{fabric.Span{Start: 1, End: 2}, true}, Records{Addresses: []fabric.Address{{Key: fabric.Key{VNI: 1, MAC: 2}, Sequence: 3, Revision: 4, Rack: 5, IP: 6, Mobility: 7}}}},
+		&Suspects{Origin{fabric.Span{Start: 1, End: 2}, true, true}, Records{Addresses: []fabric.Address{{Key: fabric.Key{VNI: 1, MAC: 2}, Sequence: 3, Revision: 4, Rack: 5, IP: 6, Mobility: 7}}}},
 		&Denial{Records{Bindings: []fabric.Binding{{BindingKey: fabric.BindingKey{VNI: 1, IP: fabric.IPv4(0x0a000001).ToIP()}, MAC: 2, Sequence: 3, Rack: 4, IsRouter: true}}}},
 		&Gaps{}, &Gaps{fabric.Gaps("").Add(fabric.Span{End: 1}).Add(fabric.Span{Start: 2, End: 1 << 62})},
 		&Numbering{First: 1 << 63, Count: 1 << 31}, &ReceiptRequest{}, &Receipts{Ranges: []Receipt{{Reflector: 1 << 31, Incarnation: 1 << 63, First: 1, End: 1 << 63}}},

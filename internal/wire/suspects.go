@@ -25,6 +25,8 @@ type Origin struct {
 	Held fabric.Span
 	// IsBackup means that an operator has restored the records. A VM may have left its rack, so no rack can deny them.
 	IsBackup bool
+	// IsMerged means that a reflector has merged the records without evidence, so they follow in the stream.
+	IsMerged bool
 }
 
 // Suspects holds old records whose tombstones their holder may have missed. The receiver answers with a Denial of those
@@ -49,7 +51,7 @@ func (output writer) putRecords(kind subtype, origin *Origin, records Records) w
 	for !records.IsEmpty() {
 		addressCount, bindingCount := min(len(records.Addresses), maxSuspectCount), min(len(records.Bindings), maxSuspectCount)
 		if output = output.begin(kind); origin != nil {
-			output = output.putTimestamp(origin.Held.Start).putTimestamp(origin.Held.End).putBool(origin.IsBackup)
+			output = output.putTimestamp(origin.Held.Start).putTimestamp(origin.Held.End).putBool(origin.IsBackup).putBool(origin.IsMerged)
 		}
 		output = output.putInteger(uint64(addressCount), 2)
 		for _, record := range records.Addresses[:addressCount] {

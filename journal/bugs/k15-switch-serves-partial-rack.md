@@ -26,3 +26,9 @@ There were two causes.
 
 An end marker from the rack would be exact, but needs a new datagram, and racks that do not send it. Not repaired: a rack that announces fewer than 32 VMs in 375 ms before it has finished, as when it is paused.
 Cost: after the loss of every table, a recovery takes as long as the largest rack's announcements, about 2 s for 20,000 VMs.
+
+## A regression by the admission window
+
+The script failed again under CPU contention while configured VMs passed through the rack's window, whose backlog paused the bulk steps for longer than the switch waits.
+With three copies on two cores, that build failed 6 of 6 runs, with 11,231 to 12,680 addresses. The build in which configured VMs bypass the window passed 24 of 24, with up to three copies per core.
+With three copies on one core 0.3 failed 3 of 3: twice by the convergence timeout, and once with 12,856 addresses. The wait is still a timeout, so a rack that pauses for 375 ms remains unrepaired.
