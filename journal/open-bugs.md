@@ -12,6 +12,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A deleted address returns without evidence | `deleted-address-returns-from-old-disks`, `deleted-address-returns-from-a-gap`, `explore.TestKnownReturnOfADeletedAddress` | |
 | A restarted switch takes an older location | `source-skipped-during-own-isolation` | |
 | Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
+| The addresses of an expired rack return | `known/reflector_restart_revives_expired_rack` | |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | `move-misordered-after-start-behind-long-delay` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | A silent move of a declared IP | none | a [design limit](silent-ip-moves.md#the-first-answer) |
