@@ -9,6 +9,7 @@
 | `discarded-disk-serves-before-the-rack-announces` | joins wait for the [verdicts on an old disk](../collection-evidence.md#what-remains) |
 | `deleted-address-returns-from-old-disks`, `deleted-address-returns-from-a-gap`, `denial-precedes-route-of-moved-address` | [old records without evidence](../collection-evidence.md#what-remains) |
 | `join-skips-side-between-two-partitions` | a [skipped source](../collection-evidence.md#what-remains) |
+| `timeout-precedes-the-address-timeout` | [not found](../collection-evidence.md#fresh-seeds) |
 | `timeout-arrives-after-rack-returns` | one late move in 5 of 30 timing streams, which is [not traced](../review-of-checker-and-tests.md) |
 | `siblings-restart-in-control-partition` | siblings that restart in a partition do not know each other, and relay no announcement |
 | `reconnection-at-long-round-trip`, `split-rack-announces-on-one-link`, `last-known-path-with-slow-reflectors`, `rack-prefers-slow-switch-without-path`, `failover-at-long-round-trip`, `sparse-broadcasts-under-random-loss`, `burst-of-new-addresses`, `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | [missed deadlines](../bugs/open-forwarding-deadlines.md), K49 to K60 |
