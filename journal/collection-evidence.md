@@ -89,3 +89,17 @@ The switch completes without it 1.5 s later. The commit before this design has t
 **A late claim is remembered only by the switches that had the tenant segment at its arrival.** One that joins afterwards counts the record from its claim time.
 
 0.3 takes a store with gaps for corrupt, and sets it aside. A separate file would avoid that, but could not be committed together with the table.
+
+## Fresh seeds
+
+With the unproven records (2cdbdbe8), from seed 400000000: 2,500 default seeds have no wrong answer and 1 late run, and 2,500 dense seeds have 3 wrong and 83 late (3.3%).
+Each of the three is wrong without the unproven records too, and right with 0.3, whose timing and checker differ.
+
+| dense seed | wrong answer | saved scenario |
+|---|---|---|
+| 400000368 | Every disk is lost, a reflector later restarts from a disk from before that, and a deleted address returns | the kind of `deleted-address-returns-from-a-gap` |
+| 400000715 | The reflectors serve without the old location of a moved VM, 1 ms before the route of its next rack | the kind of `denial-precedes-route-of-moved-address` |
+| 400001363 | A switch times an address out 1.35 s after its VM has left, with an `address_timeout` of 1.53 s. The retention is 10 minutes, so no collection is involved. The cause was not found | `timeout-precedes-the-address-timeout` |
+
+`move-misordered-after-start-behind-long-delay` was listed together with this design, but is older: it is wrong in 2 of 700 streams at the commit before, and in 5 of 700 now. Those counts are too small to show a rise.
+In stream 7 a switch confirms the earlier rack 246 ms after the move, within the injected delay, and that route outranks the later one for 110 ms. Why its number is higher was not traced.
