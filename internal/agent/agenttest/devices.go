@@ -3,6 +3,7 @@ package agenttest
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/driver"
@@ -27,8 +28,8 @@ type Device struct {
 	identity tap.Identity
 	// receiveFrame gets each frame for the guest, on the loop.
 	receiveFrame func(frame []byte)
-	// reader belongs to the loop. It is nil while the device is not watched.
-	reader *driver.DeviceReader
+	// reader is nil while the device is not watched. Close clears it outside the loop.
+	reader atomic.Pointer[driver.DeviceReader]
 	// isOpen needs the mutex of devices.
 	isOpen bool
 }
@@ -81,12 +82,12 @@ func (devices *Devices) Open(location tap.Location, expected tap.Identity) (agen
 func (*Devices) RemoveOrphan(tap.Location, tap.Identity) {}
 
 // IsWatched runs on the loop. It reports whether SendFrame reaches an agent.
-func (device *Device) IsWatched() bool { return device.reader != nil }
+func (device *Device) IsWatched() bool { return device.reader.Load() != nil }
 
 // SendFrame runs on the loop. It passes a frame of the guest to the agent that watches the device, if any.
 func (device *Device) SendFrame(now fabric.Instant, frame []byte) {
-	if device.reader != nil {
-		device.reader.HandleFrame(now, now, frame)
+	if reader := device.reader.Load(); reader != nil {
+		reader.HandleFrame(now, now, frame)
 	}
 }
 
@@ -97,8 +98,7 @@ func (device *Device) Delete() {
 		delete(device.devices.byName, device.name)
 	}
 	device.devices.mutex.Unlock()
-	if reader := device.reader; reader != nil {
-		device.reader = nil
+	if reader := device.reader.Swap(nil); reader != nil {
 		reader.HandleError(errNoDevice)
 	}
 }
@@ -111,12 +111,12 @@ func (device *Device) WriteFrame(frame []byte) error {
 
 // Watch implements agent.Device.
 func (device *Device) Watch(reader driver.DeviceReader) error {
-	device.reader = &reader
+	device.reader.Store(&reader)
 	return nil
 }
 
 // Unwatch implements agent.Device.
-func (device *Device) Unwatch() { device.reader = nil }
+func (device *Device) Unwatch() { device.reader.Store(nil) }
 
 // Verify implements agent.Device.
 func (device *Device) Verify() error {
@@ -132,7 +132,8 @@ func (device *Device) Verify() error {
 func (device *Device) Close() {
 	device.devices.mutex.Lock()
 	defer device.devices.mutex.Unlock()
-	device.isOpen, device.reader = false, nil
+	device.isOpen = false
+	device.reader.Store(nil)
 }
 
 // Release implements agent.Device.
