@@ -29,8 +29,9 @@ func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, requ
 	} else if rack.vms.admissions[entry.key][source.peer.RouterID] == packet.RefusedSegment {
 		host.handleVerdict(now, rack, source, packet.Verdict{Key: entry.key})
 	}
-	if request.Silence.Location == packet.LocationElsewhere && source.dateClaim(now, request) > max(host.environment.Now, entry.unverifiedAt) {
-		// The claim follows the VM's return to the fabric, so it is no move that the restart has missed.
+	if request.Silence.Location == packet.LocationElsewhere && !entry.isManaged && source.dateClaim(now, request) > max(host.environment.Now, entry.unverifiedAt) {
+		// The claim follows the VM's return to the fabric, so it is no move that the restart has missed. For a managed VM
+		// that may be an aborted migration, which only the version in a verdict tells from a duplicate.
 		entry.recordDuplicate()
 	}
 	switch location := request.Silence.Location; {
