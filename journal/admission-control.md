@@ -61,9 +61,16 @@ Waiting for a link that has just failed cuts the announcements after two brief f
 - **Delaying a switch's waiting probes by one BFD interval,** so that the rack's own announcement comes first: the probes after a pause did not fall.
   Ending a task when its rack says that the VM is gone cut their mean from 2,422 to 1,899 a second.
 
+## On an idle machine
+
+The figures above come from a loaded host. [The manual](../docs/performance.md#overload) has those of an idle one: on 3 cores, six of six runs have only late moves, and five recover within 8 s.
+The full-size run of `overload.yaml` there precedes [the cached join of histories](history-join-cost.md), but restarts no reflector.
+`evacuation.yaml` restarts one. Before that fix it had 5,376 late moves of up to 17 s and 13,231 false detections, and after it 1 and 116. Six further cold starts without steal time took 33 to 40 s, so the one of 483 s has not recurred.
+
 ## Open
 
-- Recovery within 8 s, and overload with late moves alone, are not shown. The late failovers and broadcasts above are untraced; they fall into the period in which the host is saturated.
+- At full size, overload still has late withdrawals and broadcasts, which are untraced. Nothing gives attachments, liveness and frames a bounded wait behind routes in a node's loop.
+- A node that restarts during an evacuation takes 10 s to resynchronize.
 - A stall of a rack process for over 1 s still makes its racks announce all VMs, behind the changes. Without reflectors, those announcements are repeated each second.
 - New addresses beyond the reflectors' creation rate are not returned, so their slots wait for the verdict or the timeout.
 - A host that loses a quarter of its CPU time was not measured again.

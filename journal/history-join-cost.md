@@ -22,4 +22,6 @@ every switch of the fabric joins the history of each import with the feed's. Wit
 | guess: the empty reflector is verified only up to a rising floor, so skip those scans | 1,561, 715 | 2,088, 1,346 |
 | **cache the last join**, because nearly all imports have one history | 0, 0 | 104, 135 |
 
+At full size the same three seeds then had no violation and no false detection, and a move p99 of 91, 84 and 82 ms against 89, 83 and 80 for 0.3.
+
 **What remains.** The scans themselves take 2.8% of that second, and there are more of them with more reflectors. Before 96 reflectors, either the imports should refer to a shared history, or a restart should raise the verified time once.

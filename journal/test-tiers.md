@@ -11,7 +11,7 @@
 | `explore` | 27 | five searches |
 | `test` | 114 on 32 cores | real processes |
 
-`-short` skips those, and two tests that wait for real timeouts. It then takes 58 s on 2 cores, of which the tests themselves are about half and the linker the rest. The hard scenarios of the simulator stay in it.
+`-short` skips those, and two tests that wait for real timeouts. It then takes 58 s on 2 cores. The hard scenarios of the simulator stay in it.
 
 **The scripts were thought to need four cores each,** so 32 cores ran 8 at a time. Measured, all 436 take 1,240 s of CPU time in 6,280 s of wall time: 0.2 cores each. Five at a time on 3 cores, no script missed a deadline.
 CI now runs one per two cores, which keeps three times that margin. One script waits 488 s for a BGP timer, and used to start whenever its turn came; it now runs beside everything else that has real deadlines.
