@@ -31,7 +31,7 @@ linters:
     depguard:
       rules:
         test-oracles:
-          files: ["!$test", "!**/internal/peerbench/**"]
+          files: ["!$test", "!**/internal/lab/peerbench/**"]
           deny:
             - pkg: github.com/osrg/gobgp
               desc: GoBGP is the independent oracle of the tests

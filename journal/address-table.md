@@ -15,7 +15,7 @@ sequence number, and a rack raises a managed VM's number when told of the winner
 
 ## Measurements
 
-`go test ./internal/table -bench .`, 32-core AMD EPYC VM, other jobs running.
+`go test ./internal/replication/table -bench .`, 32-core AMD EPYC VM, other jobs running.
 
 | | ns per record | bytes per record |
 |---|---|---|
@@ -32,11 +32,11 @@ scattered over all buckets, so nothing was reserved and each bucket grew through
 
 ## Six layouts
 
-The alternatives had been rejected on paper. Commit 37014c9 builds them in `internal/table/layouts_test.go`, and 9b8d884 removes them.
+The alternatives had been rejected on paper. Commit 37014c9 builds them in `internal/replication/table/layouts_test.go`, and 9b8d884 removes them.
 The table is a switch's: 1,000 tenant segments whose sizes follow Zipf's law (0.8), about 700,000 addresses. Skewed keys follow
 Zipf's law too (1.1). Every layout but the map maintains the digests, every lookup is checked, and none prefetches.
 
-`go test ./internal/table -run xx -bench Layouts -benchtime 1x -count 3`, thread CPU time in ns per address, range of three runs. The runs of one
+`go test ./internal/replication/table -run xx -bench Layouts -benchtime 1x -count 3`, thread CPU time in ns per address, range of three runs. The runs of one
 layout were consecutive, not alternated, and two other benchmarks used other cores. Lookups vary by up to a factor of two. The sizes do not.
 
 | layout | bytes, live / allocated | load of a copy | load in random order | get, skewed | get, uniform | move, skewed | scan in hash order |

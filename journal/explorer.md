@@ -4,7 +4,7 @@
 
 The rules for markers, staged joins, the floor and the lease were reasoned, not tested. Random simulation reaches an order of six or seven
 faults and deliveries too rarely, and its lab always numbers a managed VM by the wall clock. A model in another language would check a
-transcription. So `internal/explore` runs `replica`, `readiness` and `peering.Lease` themselves, under thin hosts.
+transcription. So `internal/lab/explore` runs `replica`, `readiness` and `peering.Lease` themselves, under thin hosts.
 
 ## Design
 
@@ -25,7 +25,7 @@ has no chain of reflectors to that node while some source is skipped.
 
 ## Results
 
-`go test ./internal/explore -large -v`, one core per configuration on a loaded 32-core machine, at ab4a698. None has a violation. R and S count reflectors and switches.
+`go test ./internal/lab/explore -large -v`, one core per configuration on a loaded 32-core machine, at ab4a698. None has a violation. R and S count reflectors and switches.
 
 | configuration | R, S | events | preemptions | states | depth | seconds |
 |---|---|---|---|---|---|---|

@@ -65,7 +65,7 @@ In the fourth round (commit 9237053), both analyses counted 11 stale overrides o
 
 A probe retry from the first visit can take its number while the VM is away, and be answered after its
 return. It lacks the observation before the number that `ReadLatest` requires. The simulator reproduces
-this with `internal/sim/testdata/return-during-retry.yaml`: 24 VMs, 500 moves per second, and jitter.
+this with `internal/lab/sim/testdata/return-during-retry.yaml`: 24 VMs, 500 moves per second, and jitter.
 
 | design | failing, of seeds 1 to 100 |
 |---|---|

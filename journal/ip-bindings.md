@@ -59,7 +59,7 @@ join and replication-list code again.
 | one unicast frame through the state machine, fastest of 3,000 batches | 112 to 145 ns | 112 to 157 ns |
 | an idle `Advance`, the same | 96 to 103 ns | 122 to 213 ns |
 
-A binding takes 157 bytes and 0.9 to 1.0 µs to merge (`go test ./internal/table -bench MergeBindings`), mostly in two Go maps. Two per VM
+A binding takes 157 bytes and 0.9 to 1.0 µs to merge (`go test ./internal/replication/table -bench MergeBindings`), mostly in two Go maps. Two per VM
 would add 226 MB to a switch with 718,000 VMs. That size was not run; it would need the flat layout of the address table.
 
 ## Wireshark

@@ -3,7 +3,7 @@
 ## Problem
 
 At cbcc8d3, 6 of 100,000 default seeds had `late_moves`. Four learned an unmanaged VM over a slow path, and two followed a heavy impairment of reflectors. Three of the six passed
-at 90d6f8c, after other changes had shifted the timing. So each cause became a generator that hits it often (`internal/sim/late_moves_test.go`).
+at 90d6f8c, after other changes had shifted the timing. So each cause became a generator that hits it often (`internal/lab/sim/late_moves_test.go`).
 
 ## Learning
 

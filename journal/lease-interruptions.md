@@ -4,7 +4,7 @@
 
 A simulator campaign after the recovery rewrite found six `isolated_drops` ("expired the address while cut off") and six `isolated_advertisements`.
 
-| scenario in `internal/sim/testdata` | what happened | wrong runs in 100 seeds, before | after |
+| scenario in `internal/lab/sim/testdata` | what happened | wrong runs in 100 seeds, before | after |
 |---|---|---|---|
 | `echo-from-paused-reflector` | A stamp waited in a paused reflector's socket, and was echoed after the switch's packets had stopped passing | 9 | 0 |
 | `echo-across-one-way-partitions` | The stamp passed during one partition, and its echo during the opposite one | 12 | 0 |

@@ -9,7 +9,7 @@ go run journal/ablations/measure.go 300                 # random seeds 1 to 300
 go run journal/ablations/measure.go 100 SCENARIO.yaml   # one scenario under seeds 1 to 100
 ```
 
-The scenarios are in `ablations/` and `internal/sim/testdata/hard`. Cells count the seeds with a
+The scenarios are in `ablations/` and `internal/lab/sim/testdata/hard`. Cells count the seeds with a
 violation. Without a patch, 0 of the 300 random seeds fail.
 
 | patch | replaces | random, of 300 | scenario | without the patch, of 100 | with it | counters |

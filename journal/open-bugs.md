@@ -1,7 +1,7 @@
 # Open bugs and their tests
 
 A model compiled this from the README's known issues, `test/bugs/EXPECTED_FAILURES.tsv` and a search of `bugs/` for remainders.
-Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a bare name is a scenario of `open/` or `internal/sim/testdata/large`.
+Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a bare name is a scenario of `open/` or `internal/lab/sim/testdata/large`.
 
 ## An address can be missing or outdated
 

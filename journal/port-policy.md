@@ -52,4 +52,4 @@ It decodes a VM into its own type and encodes it again, so `migrate` and `prepar
 | a marker among the probe targets, which 0.3 passes on | the destination would refuse only after the guest has left its rack |
 | **refuse a caller with net/http's default `User-Agent`** | both commands fail at their first call that concerns the migration. Other Go programs must set a header for VMs with `ips`. A program in another language that drops keys is not detected |
 
-Tests: `internal/portpolicy`, `internal/rack/portpolicy_test.go`, `test/policy_test.go`, and the scripts `any_port_takes_virtual_mac`, `link_local_frames_are_flooded` and `repeated_attach_ignores_virtual_mac`, and the group `upgrade-0.3`.
+Tests: `internal/codec/portpolicy`, `internal/rack/portpolicy_test.go`, `test/policy_test.go`, and the scripts `any_port_takes_virtual_mac`, `link_local_frames_are_flooded` and `repeated_attach_ignores_virtual_mac`, and the group `upgrade-0.3`.

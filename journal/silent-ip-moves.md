@@ -31,7 +31,7 @@ Verification repairs that at the first request (`TestOneRequestRepairsLostBindin
 ## Memory of a binding
 
 Two Go maps and a slice per MAC became two chained hash indexes of 32-bit links, and reordering the fields made the record 48 bytes.
-The two changes were measured only together. `go test ./internal/table -bench MergeBindings -count 3`, three runs of one and then
+The two changes were measured only together. `go test ./internal/replication/table -bench MergeBindings -count 3`, three runs of one and then
 of the other, on a 32-core AMD EPYC VM with a load average of 74 to 90:
 
 | | bytes per binding | ns per merge |

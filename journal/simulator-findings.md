@@ -26,7 +26,7 @@ check weaker than the lab's, so the cost stays.
 | after the last fix | 3 of 3,000 new ones (seeds 100,001 to 103,000) |
 
 Each round changed several things at once, the checker included, so the table does not give the gain of one fix. The name in
-each row below is the scenario in `internal/sim/testdata`.
+each row below is the scenario in `internal/lab/sim/testdata`.
 
 ## Defects of the system
 

@@ -49,7 +49,7 @@ That alone would delay the withdrawal of a paused switch by 30 ms. So a reflecto
 
 ## Single seeds
 
-Each has a scenario in `internal/sim/testdata` that fails at 2b84caf.
+Each has a scenario in `internal/lab/sim/testdata` that fails at 2b84caf.
 
 | scenario | cause | fix |
 |---|---|---|

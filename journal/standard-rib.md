@@ -62,7 +62,7 @@ The storm's move p99 (23 to 36 ms at 64 clients) was the same in every variant a
 during the storm and 450 ms during the load. One iteration read 64 KiB from each of the 31 clients that were sending their tables again. `Advance` ran
 every 3 ms, but the next poll came only at the end. So a move waited for the rest of one iteration and for its turn in the next.
 
-Now a connection whose read fills the buffer joins a queue (`internal/driver/bulkreads.go`). Each iteration reads the other connections, then
+Now a connection whose read fills the buffer joins a queue (`internal/sys/driver/bulkreads.go`). Each iteration reads the other connections, then
 that queue for 3 ms or as long as the last `Advance` took, and polls again. `HasUnreadInput` is false at the end of each round of the queue, so a stalled
 stream is detected as before. Seeds 21 to 23, alternately, on an otherwise idle machine:
 

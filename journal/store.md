@@ -126,7 +126,7 @@ once a second, because addresses that were acknowledged earlier are gone too. in
 
 **Problem.** 24 reflectors that restart empty spent 2 to 2.8 CPU-seconds each in their stores, and 0.5 to 0.85 s each to load one. The profile was flat inside Pebble: its cost is per key.
 
-`go test ./internal/store -bench Reference`, 1.8 million addresses in 9,000 tenant segments of Zipf sizes, batches of 32,768, GOMAXPROCS=4. Three alternating runs on a shared host. Wall / CPU seconds:
+`go test ./internal/sys/store -bench Reference`, 1.8 million addresses in 9,000 tenant segments of Zipf sizes, batches of 32,768, GOMAXPROCS=4. Three alternating runs on a shared host. Wall / CPU seconds:
 
 | variant | commit, by segment | commit, random | load, by segment | load, random |
 |---|---|---|---|---|

@@ -18,7 +18,7 @@ round trip, or by calculation 20 MB/s per connection over a real 20 ms path.
 
 ## Measurements
 
-`go test ./internal/driver -run xx -bench FanOut -benchtime 400x -cpu 1,8,16`: one driver writes shared
+`go test ./internal/sys/driver -run xx -bench FanOut -benchtime 400x -cpu 1,8,16`: one driver writes shared
 64 KB chunks to 125 drivers in the same process, so the receivers share its processors. A probe
 connection echoes one byte meanwhile. Three runs each, shared 32-core AMD EPYC VM, BBR.
 

@@ -45,7 +45,7 @@ undo the faster one, and the loss of one session would withdraw everything. So:
 
 ## Cost
 
-`go test ./internal/gateway -run '^$' -bench . -benchtime 1x -count 3`, 200,000 addresses in 200 tenant segments, on a
+`go test ./internal/interop/gateway -run '^$' -bench . -benchtime 1x -count 3`, 200,000 addresses in 200 tenant segments, on a
 32-core AMD EPYC VM with a load average of 33. Heap includes the table and the standard RIB.
 
 | | total | longest Advance | heap per address |

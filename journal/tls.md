@@ -23,7 +23,7 @@ it after the handshake would have put two round trips and the cryptography insid
 
 ## Numbers
 
-`go test ./internal/mtls -run '^$' -bench . -benchtime 300ms`, one run on a shared AMD EPYC VM, both ends together:
+`go test ./internal/sys/mtls -run '^$' -bench . -benchtime 300ms`, one run on a shared AMD EPYC VM, both ends together:
 
 | operation | cost |
 |---|---|

@@ -8,7 +8,7 @@ budget of the whole lab.
 
 ## Options
 
-`go test ./internal/driver -run xx -bench WakeUp -benchtime 1x` holds every Go variant. It runs 100
+`go test ./internal/sys/driver -run xx -bench WakeUp -benchtime 1x` holds every Go variant. It runs 100
 processes with `GOMAXPROCS=1`. Every 50 ms each wakes once for a timer, to send 9 liveness datagrams
 to itself, and once for a data datagram. Three runs each, on a shared 32-core AMD EPYC VM that was
 mostly idle, so caches were cold. The last column is one run with all processes on 2 cores.

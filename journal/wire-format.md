@@ -21,7 +21,7 @@ At startup 1.08 billion address records are encoded and decoded once each. Every
 
 ## Measurements
 
-`go test ./internal/wire -bench Addresses`, three runs on a shared 32-core AMD EPYC VM on which other jobs ran: encoding takes 6.4, 8.7
+`go test ./internal/codec/wire -bench Addresses`, three runs on a shared 32-core AMD EPYC VM on which other jobs ran: encoding takes 6.4, 8.7
 and 9.9 ns a record, and decoding 7.5, 9.3 and 11.2 ns, without allocation. No other layout was built.
 
 ## Packed rows
@@ -32,7 +32,7 @@ which failed more links. A restarted host of 25 switches took about 25 s to load
 Long lists are now frame-of-reference rows: each column keeps only the bytes in which the message's records differ. One codec serves addresses and attachments, and callers do not see it.
 Short lists, which are the moves and single link failures, stay standard NLRI. Variable-length integers were not built, because managed and unmanaged sequence numbers alternate at random and would mispredict.
 
-| `go test ./internal/wire -bench Addresses`, two runs on a busy host, ns per record | encode | decode |
+| `go test ./internal/codec/wire -bench Addresses`, two runs on a busy host, ns per record | encode | decode |
 |---|---|---|
 | NLRI | 7.5, 8.1 | 6.8, 7.3 |
 | rows, from a callback that returns a `[7]uint64` | 47, 48 | 13, 11 |

@@ -3,7 +3,7 @@
 ## Problem
 
 The fault campaign had 19 `stale_overrides`, 5 `lost_addresses` and 11 `isolated_advertisements` in 100,000 seeds. At that rate a clean
-range of seeds shows nothing, so each cause got a generator (`internal/sim/focused_test.go`) or a script (`order_test.go`). The scripts for a timeout in an
+range of seeds shows nothing, so each cause got a generator (`internal/lab/sim/focused_test.go`) or a script (`order_test.go`). The scripts for a timeout in an
 interim rack, a sibling's claim, a resumed switch, an empty reflector and a collected address were each seen to fail without their fix.
 
 ## Causes in the system

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/lab/report"
-	"bilvane.example/evpn/internal/web"
+	"bilvane.example/evpn/internal/ops/web"
 )
 
 // screenshotVariable names a directory for the screenshots of the pages.

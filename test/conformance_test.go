@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/codec/bgp"
 )
 
 // rawSpeaker is a standard session on which a test writes any message.

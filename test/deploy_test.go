@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // deployment follows docs/deployment.md, with processes in place of systemd units.

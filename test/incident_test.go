@@ -14,8 +14,8 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // listLinks returns the attachments that a node knows, as RACK-SWITCH:STATE with the last byte of the router ID.

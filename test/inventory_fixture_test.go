@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/deploy"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/ops/deploy"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 const (

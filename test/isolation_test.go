@@ -11,7 +11,7 @@ import (
 	"github.com/google/nftables"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // addAcceptingFilter has the form of libvirt's policer, which accepts each frame within its rate.

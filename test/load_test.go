@@ -40,7 +40,7 @@ evpn restart reflector-0`)
 func TestRollingUpgradeUnderLoadKeepsPromises(t *testing.T) {
 	t.Parallel()
 	space := newWorkspace(t)
-	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags", "-X bilvane.example/evpn/internal/release.linkedVersion=upgraded", "-o", filepath.Join(space.directory, "next"), "../cmd/evpn")
+	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags", "-X bilvane.example/evpn/internal/core/release.linkedVersion=upgraded", "-o", filepath.Join(space.directory, "next"), "../cmd/evpn")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}

@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 func (lab operatedLab) getPeers(name string) []node.PeerInfo {

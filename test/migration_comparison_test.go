@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 var comparedMoveCount = flag.Int("compared-moves", 2, "number of moves per system in TestMigrationBesideFRR")

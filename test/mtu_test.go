@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/mtu"
 )
 
 // setUnderlayMTU reloads the named nodes with another underlay_mtu.

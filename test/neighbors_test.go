@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func (nodes *testFabric) listBindings(node string) []fabric.Binding {

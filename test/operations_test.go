@@ -18,10 +18,10 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/gopacket/gopacket/pcapgo"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // operatedLab is a lab of smallTopology with VM 0 (10.0.0.1) in rack ID 1, which has switches 0 and 2,

@@ -17,11 +17,11 @@ import (
 	"github.com/prometheus/procfs"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/deploy"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/ops/deploy"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 const (

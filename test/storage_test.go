@@ -13,11 +13,11 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/reflector"
-	"bilvane.example/evpn/internal/store"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/replication/table"
+	"bilvane.example/evpn/internal/sys/store"
 )
 
 // waitForReflector also waits while the process does not answer.

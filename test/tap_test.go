@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/mtu"
 )
 
 // startTwoRacks starts racks 1 and 2, each in its own process and with links to both switches, which it returns.

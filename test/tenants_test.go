@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/mtu"
 )
 
 // The nodes start in the reverse of the manual's order, with TLS among them and TCP-MD5 to FRR. Two tenant

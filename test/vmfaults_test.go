@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // listActiveRacks returns the racks in which guest index is active.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/tap"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/tap"
 )
 
 // The indexes of the VMs that testdata/vmfiles/record.py has created.

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/mtu"
 )
 
 // vmStateTable is the table of docs/hosts.md, for a managed VM of rack 1 with the sequence number 10. Each cell is

@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/link/mtu"
 )
 
 const adminFlags = " --admin reflector.sock --admin switch1.sock --admin switch2.sock"

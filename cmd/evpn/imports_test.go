@@ -19,29 +19,33 @@ const (
 // layers lists the packages from the bottom up. A package imports only from its own layer or lower
 // ones. A subpackage is in the layer of its parent, unless it is listed itself.
 var layers = [][]string{
-	{"fabric", "bgp", "tuning", "release", "testtier"},
-	{"node", "pressure", "config"},
+	{"core/fabric", "codec/bgp", "core/tuning", "core/release", "core/testtier"},
+	{"core/node", "sys/pressure", "config"},
 	protocolPackages,
-	{"driver", "store", "mtls", "pki", "tap", "carrier", "atomicfile", "backup"},
+	{"sys/driver", "sys/store", "sys/mtls", "sys/pki", "sys/tap", "sys/carrier", "sys/atomicfile", "sys/backup"},
 	{"admin"},
 	{"agent"},
 	{"daemon"},
 	{"lab"},
-	{"lab/control", "sim", "explore"},
-	{"lab/runner", "lab/member", "peerbench"},
-	{"deploy", "operator"},
-	{"web"},
+	{"lab/control", "lab/sim", "lab/explore"},
+	{"lab/runner", "lab/member", "lab/peerbench"},
+	{"ops/deploy", "ops/operator"},
+	{"ops/web"},
 	{"cli"},
 }
 
 // protocolPackages hold the state machines of the nodes, and what they are built from.
 var protocolPackages = []string{
-	"bgp", "wire", "packet", "portpolicy", "mtu", "bfd", "steering", "clock", "table", "session", "peering", "readiness", "replica", "durability", "linkstate", "rib", "gateway", "reflector", "edge", "rack",
+	"codec/bgp", "codec/wire", "codec/packet", "codec/portpolicy",
+	"link/mtu", "link/bfd", "link/steering", "link/clock", "link/session", "link/peering", "link/linkstate",
+	"replication/table", "replication/readiness", "replication/replica", "replication/durability",
+	"interop/rib", "interop/gateway",
+	"reflector", "edge", "rack",
 	"edge/device", "edge/links", "edge/paths", "edge/tenants", "edge/forwarding", "edge/feeds", "edge/learning",
 }
 
 // deterministicPackages run unchanged in the simulator.
-var deterministicPackages = append([]string{"fabric", "node", "pressure", "lab/topology", "lab/plan", "lab/workload"}, protocolPackages...)
+var deterministicPackages = append([]string{"core/fabric", "core/node", "sys/pressure", "lab/topology", "lab/plan", "lab/workload"}, protocolPackages...)
 
 // parsePackages returns the files, without tests, of each package under internal/.
 func parsePackages(t *testing.T) map[string][]*ast.File {
@@ -105,7 +109,7 @@ func TestStateMachinesAreDeterministic(t *testing.T) {
 			t.Errorf("package %s does not exist", name)
 		}
 		for _, path := range listImports(packages[name]) {
-			if slices.Contains(forbiddenImports, path) || path == internalPrefix+"driver" || path == internalPrefix+"store" {
+			if slices.Contains(forbiddenImports, path) || path == internalPrefix+"sys/driver" || path == internalPrefix+"sys/store" {
 				t.Errorf("%s imports %s", name, path)
 			}
 		}

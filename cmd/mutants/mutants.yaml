@@ -40,12 +40,12 @@
 
 # Election
 - name: election-prefers-the-lowest-weight
-  file: internal/fabric/election.go
+  file: internal/core/fabric/election.go
   old: "return weight > otherWeight ||"
   new: "return weight < otherWeight ||"
   violation: final_mismatches
 - name: election-digest-omits-the-tenant-segment
-  file: internal/fabric/election.go
+  file: internal/core/fabric/election.go
   old: "binary.BigEndian.PutUint32(input[:], uint32(vni))"
   new: "binary.BigEndian.PutUint32(input[:], 0)"
   violation: final_mismatches
@@ -85,39 +85,39 @@
 
 # Table merge
 - name: rack-orders-moves-within-67ms
-  file: internal/fabric/records.go
+  file: internal/core/fabric/records.go
   old: "return address.Sequence > other.Sequence"
   new: "return cmp.Or(cmp.Compare(address.Sequence>>26, other.Sequence>>26), cmp.Compare(address.Rack, other.Rack), cmp.Compare(address.Sequence, other.Sequence)) > 0"
   violation: stale_overrides
 - name: location-beats-its-own-tombstone
-  file: internal/fabric/records.go
+  file: internal/core/fabric/records.go
   old: "return address.IsWithdrawn()\n"
   new: "return !address.IsWithdrawn()\n"
   violation: final_mismatches
 - name: tombstone-beats-a-later-location
-  file: internal/fabric/records.go
+  file: internal/core/fabric/records.go
   old: "case address.Sequence != other.Sequence:"
   new: "case address.Sequence != other.Sequence && (!address.IsWithdrawn() || other.IsWithdrawn()):"
   violation: lost_addresses
 - name: attachment-state-beats-its-number
-  file: internal/fabric/records.go
+  file: internal/core/fabric/records.go
   old: "cmp.Compare(attachment.Sequence, other.Sequence),"
   new: "cmp.Compare(attachment.State, other.State), cmp.Compare(attachment.Sequence, other.Sequence),"
   violation: late_withdrawals
 
 # Durability. Excuse 1 must not cover these.
 - name: acknowledgement-precedes-the-commit
-  file: internal/durability/writer.go
+  file: internal/replication/durability/writer.go
   old: "return max(position, w.rewriteEnd) <= w.stored"
   new: "return true"
   violation: lost_addresses
-  scenario: internal/sim/testdata/power-loss.yaml
+  scenario: internal/lab/sim/testdata/power-loss.yaml
 - name: reflector-serves-without-catching-up
   file: internal/reflector/recovery.go
   old: "if !v.isServing && r.server.IsWhole() {"
   new: "if !v.isServing {"
   violation: lost_addresses
-  scenario: internal/sim/testdata/empty-restart-under-loss.yaml
+  scenario: internal/lab/sim/testdata/empty-restart-under-loss.yaml
 
 # Isolation. Excuse 2 must not cover this.
 - name: reflector-ignores-the-lease
@@ -131,7 +131,7 @@
   file: internal/agent/saving.go
   old: "return wrapSaveError(err)"
   new: "return wrapSaveError(nil)"
-  test: internal/sim TestLifecycleModel
+  test: internal/lab/sim TestLifecycleModel
 - name: restored-vm-yields-to-its-own-claim
   file: internal/rack/conflicts.go
   old: " && entry.hasMadeClaim(winner)"
@@ -171,171 +171,171 @@
   file: internal/agent/saving.go
   old: "agent.store.Put(formatRecordKey(name), value)"
   new: "_ = value"
-  test: internal/sim TestLifecycleModel
+  test: internal/lab/sim TestLifecycleModel
 
 # Replication, markers, the floor and the lease. The explorer must find a counterexample in the test explore.
 - name: round-awaits-no-reflector
-  file: internal/readiness/round.go
+  file: internal/replication/readiness/round.go
   old: "return !asked.marker.hasEffect"
   new: "return false"
   explore: TestSmall/forwarded-markers
 - name: round-awaits-no-switch
-  file: internal/readiness/round.go
+  file: internal/replication/readiness/round.go
   old: "return !s.isSkipped && !t.isFlushed(s, r)"
   new: "return false"
   explore: TestSmall/only-reflector
 - name: marker-is-not-forwarded
-  file: internal/readiness/tracker.go
+  file: internal/replication/readiness/tracker.go
   old: "if len(received.Asked) == 0 {"
   new: "if true {"
   explore: TestSmall/forwarded-markers
 - name: marker-overtakes-the-offers
-  file: internal/readiness/source.go
+  file: internal/replication/readiness/source.go
   old: "!s.channel.IsReconciledUpTo(sent.generation)"
   new: "false"
   explore: TestSmall/only-reflector
 - name: round-survives-a-lost-session
-  file: internal/readiness/round.go
+  file: internal/replication/readiness/round.go
   old: " && left.session == right.session"
   new: ""
   explore: TestAfterSetup/interrupted-round
 - name: round-survives-the-skip-of-a-switch
-  file: internal/readiness/round.go
+  file: internal/replication/readiness/round.go
   old: "r.skipCount != t.skipCount || "
   new: ""
   explore: TestAfterSetup/switch-skipped-in-turn
 - name: direct-marker-covers-a-reflector
-  file: internal/readiness/source.go
+  file: internal/replication/readiness/source.go
   old: "sent.sentAt); !s.isReflector {"
   new: "sent.sentAt); true {"
   explore: TestAfterSetup/returning-reflector
 - name: answer-outlives-its-readiness
-  file: internal/replica/client_feeds.go
+  file: internal/replication/replica/client_feeds.go
   old: "if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {"
   new: "if f.client.isReviewDue = true; f.client.isReviewDue {"
   explore: TestAfterSetup/outdated-empty-answer
 - name: staged-record-outlives-a-collection
-  file: internal/replica/client.go
+  file: internal/replication/replica/client.go
   old: "if c.hasOldContribution(imported) {"
   new: "if imported == nil {"
   explore: TestAfterSetup/slow-subscription
 - name: switch-start-needs-no-round
-  file: internal/replica/server_peers.go
+  file: internal/replication/replica/server_peers.go
   old: "p.startedAt, s.hasRequests = startedAt, true"
   new: "p.startedAt, s.hasRequests = 0, true"
   explore: TestSmall/switch-restart
 - name: join-ignores-unreached-reflectors
-  file: internal/replica/client.go
+  file: internal/replication/replica/client.go
   old: "!slices.Contains(other.readiness.Unreached, f.id)"
   new: "true"
   explore: TestLarge/partitioned-join
 - name: staged-records-outlive-their-feed
-  file: internal/replica/client_staging.go
+  file: internal/replication/replica/client_staging.go
   old: "if imported.staging.contributors&f.bit != 0 {"
   new: "if f == nil {"
   explore: TestSmall/crashes
 - name: leave-needs-no-confirmation
-  file: internal/replica/client.go
+  file: internal/replication/replica/client.go
   old: "} else if unproven&f.bit != 0 {"
   new: "} else if unproven&f.bit != 0 && false {"
   explore: TestSmall/leave
 - name: overflow-is-not-offered
-  file: internal/replica/server_stream.go
+  file: internal/replication/replica/server_stream.go
   old: "st.index, st.eagerIndex, st.offeredCount = s.log.count, s.log.count, 0"
   new: "st.index, st.eagerIndex = s.log.count, s.log.count"
   explore: TestSmall/overflow
 - name: receipt-covers-later-changes
-  file: internal/replica/server_relays.go
+  file: internal/replication/replica/server_relays.go
   old: " && entry.serial.number < receipt.End"
   new: ""
   explore: TestSmall/receipts
 - name: unlogged-change-is-not-offered
-  file: internal/replica/server_bursts.go
+  file: internal/replication/replica/server_bursts.go
   old: "u.count++; !isBulk"
   new: "!isBulk"
   explore: TestSmall/overflow
 - name: stream-behind-the-floor-is-trusted
-  file: internal/replica/floor.go
+  file: internal/replication/replica/floor.go
   old: "isSuspect := l.floor < floor && isOldAddress(record, floor)"
   new: "isSuspect := false"
   explore: TestLarge/slow-stream
 - name: disk-behind-the-floor-is-kept
-  file: internal/replica/server_retention.go
+  file: internal/replication/replica/server_retention.go
   old: "if !slices.ContainsFunc(s.ListVNIs(), hasOld) {"
   new: "if hasOld != nil {"
   explore: TestSmall/collection
 - name: switch-behind-the-floor-supplies-records
-  file: internal/replica/client_copies.go
+  file: internal/replication/replica/client_copies.go
   old: "source.suspectBelow, source.origin, source.isPartial = c.floor, imported.getOrigin(), true"
   new: "source.isPartial = true"
   test: internal/edge TestTableThatIsBehindSuppliesItsOldRecordsOnlyAsSuspects
 - name: switch-behind-the-floor-does-not-sweep
-  file: internal/replica/client_staging.go
+  file: internal/replication/replica/client_staging.go
   old: "!imported.isComplete || !c.reportLacking(now, imported, choice.preferred) {"
   new: "true {"
   explore: TestSmall/collection
 - name: scope-awaits-no-reflector
-  file: internal/readiness/scope.go
+  file: internal/replication/readiness/scope.go
   old: "if awaitsReflector || "
   new: "if "
   explore: TestScopedRounds/forwarded
 - name: scope-awaits-no-switch
-  file: internal/readiness/scope.go
+  file: internal/replication/readiness/scope.go
   old: "return !s.isSkipped && s.offeredAt < flushAt"
   new: "return flushAt == 0"
   explore: TestScopedRounds/only-reflector
 - name: scope-ignores-a-switch-offer
-  file: internal/readiness/scope.go
+  file: internal/replication/readiness/scope.go
   old: "slices.ContainsFunc(t.switches, hasOffer) || "
   new: ""
   explore: TestScopedRounds/only-reflector
 - name: scope-ignores-a-reflector-offer
-  file: internal/readiness/scope.go
+  file: internal/replication/readiness/scope.go
   old: "return hasOffer(asked.source)"
   new: "return false"
   explore: TestScopedRounds/forwarded
 - name: scope-survives-a-skipped-reflector
-  file: internal/readiness/tracker.go
+  file: internal/replication/readiness/tracker.go
   old: "if t.abandonScope(r) {"
   new: "if r == nil {"
   explore: TestScopedRounds/skipped
 - name: abandoned-scope-is-answered
-  file: internal/replica/server_scope.go
+  file: internal/replication/replica/server_scope.go
   old: "s.moveScopedJoins(shortJoinPriority)"
   new: "s.moveScopedJoins(provenJoinPriority)"
   explore: TestScopedRounds/skipped
 - name: scoped-marker-is-answered-without-offers
-  file: internal/replica/server_stream.go
+  file: internal/replication/replica/server_stream.go
   old: "p.offerScope(scope)"
   new: ""
   explore: TestScopedRounds/forwarded
 - name: offers-outlive-their-session
-  file: internal/readiness/tracker.go
+  file: internal/replication/readiness/tracker.go
   old: "false, false, nil, s.flushedAt, false"
   new: "false, false, nil, s.offeredAt, false"
   explore: TestScopedRounds/only-reflector
 - name: any-answer-counts-as-scoped
-  file: internal/replica/client_feeds.go
+  file: internal/replication/replica/client_feeds.go
   old: "st.proven &^= f.bit; !f.readiness.IsComplete && !f.readiness.IsProvisional {"
   new: "st.proven &^= f.bit; true {"
   explore: TestScopedRounds/skipped
 - name: lease-never-expires
-  file: internal/peering/lease.go
+  file: internal/link/peering/lease.go
   old: "l.stream.at != 0 && !hasEpochEnded && l.IsRecent(now, at)"
   new: "at != 0 && !hasEpochEnded"
   explore: TestLease/renewal
 - name: lease-is-renewed-by-a-later-epoch
-  file: internal/peering/lease.go
+  file: internal/link/peering/lease.go
   old: "if l.renewal.epoch == l.stream.epoch {"
   new: "if l.stream.epoch = l.renewal.epoch; true {"
   explore: TestLease/large
 - name: switch-is-online-on-one-way-packets
-  file: internal/peering/lease.go
+  file: internal/link/peering/lease.go
   old: " && now.Sub(startedAt) < l.duration"
   new: ""
   explore: TestLease/renewal
 - name: tombstone-admits-a-stream-behind-the-floor
-  file: internal/replica/floor.go
+  file: internal/replication/replica/floor.go
   old: "(!isKnown || record.Supersedes(&current))"
   new: "!isKnown"
   explore: TestAfterSetup/repeated-deletion
@@ -349,7 +349,7 @@
   file: internal/edge/learning/aging.go
   old: "if stayEnd > max(fabric.Timestamp(record.Sequence), record.Revision) {"
   new: "if false {"
-  scenario: internal/sim/testdata/earlier-location-after-timeout.yaml
+  scenario: internal/lab/sim/testdata/earlier-location-after-timeout.yaml
   violation: stale_overrides
 - name: timeout-takes-the-present-time
   file: internal/edge/learning/silence.go
@@ -393,150 +393,150 @@
   new: "if true {"
   test: internal/edge TestAbsentVMHasItsTimeoutAfterAShortOutage
 - name: restarted-switch-answers-without-routes
-  file: internal/replica/server_stream.go
+  file: internal/replication/replica/server_stream.go
   old: "marker.NeedsRoutes = p.server.NeedsRoutes()"
   new: "marker.NeedsRoutes = false"
   scenario: journal/open/join-answer-precedes-mesh-route.yaml
   violation: lost_addresses
 - name: offer-outlives-its-incarnation
-  file: internal/replica/client_feeds.go
+  file: internal/replication/replica/client_feeds.go
   old: "f.addRequest(vni, repairRequest)"
   new: "_ = vni"
   explore: TestAfterSetup/offer-before-restart
 - name: floor-reaches-the-verified-time
-  file: internal/replica/server_retention.go
+  file: internal/replication/replica/server_retention.go
   old: "maxFloor := storedByAll - 1"
   new: "maxFloor := storedByAll"
-  test: internal/replica TestAbsentReflectorStopsTheFloorBelowTheVerifiedTime
+  test: internal/replication/replica TestAbsentReflectorStopsTheFloorBelowTheVerifiedTime
 
 # Collection: the evidence on which an old record is removed.
 - name: absence-proves-withdrawal-within-a-gap
-  file: internal/replica/evidence.go
+  file: internal/replication/replica/evidence.go
   old: " && !h.gaps.Contains(fabric.Span{Start: start, End: min(max(start, held.End), h.verifiedAt)})"
   new: ""
-  test: internal/replica TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord
+  test: internal/replication/replica TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord
 - name: absence-proves-withdrawal-beyond-the-verified-time
-  file: internal/replica/evidence.go
+  file: internal/replication/replica/evidence.go
   old: "start <= h.verifiedAt && "
   new: ""
-  test: internal/replica TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord
+  test: internal/replication/replica TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord
 - name: late-claim-counts-from-its-claim-time
-  file: internal/replica/evidence.go
+  file: internal/replication/replica/evidence.go
   old: "start := max(held.Start, record.getClaimTime())"
   new: "start := record.getClaimTime()"
-  test: internal/replica TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord
+  test: internal/replication/replica TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord
 - name: switch-ignores-a-late-claim
-  file: internal/replica/client_sweep.go
+  file: internal/replication/replica/client_sweep.go
   old: "if claimedAt <= imported.verifiedAt && "
   new: "if false && "
   test: internal/edge TestSuspectsStateTheArrivalOfALateClaim
 - name: unverified-table-proves-withdrawal
-  file: internal/replica/evidence.go
+  file: internal/replication/replica/evidence.go
   old: "if h.verifiedAt > floor {"
   new: "if true {"
-  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: earlier-claim-replaces-a-suspect
-  file: internal/replica/evidence.go
+  file: internal/replication/replica/evidence.go
   old: "case current.GetClaimTime() > a.GetClaimTime():"
   new: "case true:"
-  test: internal/replica TestSuspectRelations
+  test: internal/replication/replica TestSuspectRelations
 - name: restart-leaves-no-gap
-  file: internal/replica/server_retention.go
+  file: internal/replication/replica/server_retention.go
   old: "lostAt = max(lostAt, p.startedAt)"
   new: "_ = p"
-  test: internal/replica TestEachPossibleLossOfADiskLeavesAGap
+  test: internal/replication/replica TestEachPossibleLossOfADiskLeavesAGap
 - name: removal-leaves-no-gap
-  file: internal/replica/server_peers.go
+  file: internal/replication/replica/server_peers.go
   old: "s.retention.tableLostAt = now"
   new: "_ = now"
-  test: internal/replica TestEachPossibleLossOfADiskLeavesAGap
+  test: internal/replication/replica TestEachPossibleLossOfADiskLeavesAGap
 - name: own-history-disproves-own-suspects
-  file: internal/replica/server_retention.go
+  file: internal/replication/replica/server_retention.go
   old: " && !s.suspects.hasOwnRecords {"
   new: " {"
-  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: lone-disk-counts-from-its-verified-time
-  file: internal/replica/server_restore.go
+  file: internal/replication/replica/server_restore.go
   old: "if metadata.SavedAt > stored.VerifiedAt.Add(s.config.TombstoneRetention/2) {"
   new: "if false {"
-  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: unflushed-switch-is-denied
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: "case !p.AcceptsCopies(key.VNI):"
   new: "case true:"
-  test: internal/replica TestVerdictOnTheSuspectsOfASwitch
+  test: internal/replication/replica TestVerdictOnTheSuspectsOfASwitch
 - name: pending-record-is-not-offered-as-a-suspect
-  file: internal/replica/client.go
+  file: internal/replication/replica/client.go
   old: "c.revokeConfirmations(imported, ^feedMask(0))"
   new: ""
   test: internal/edge TestTableThatFallsBehindIsOfferedAgain
 - name: every-rack-is-retired
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: "s.host.IsRackRetired(record.getRack())"
   new: "true"
-  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: rack-denies-a-backup
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: " && !known.origin.IsBackup"
   new: ""
-  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: rack-denies-a-binding
-  file: internal/replica/evidence.go
+  file: internal/replication/replica/evidence.go
   old: "return false }"
   new: "return true }"
-  test: internal/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: rack-denies-before-it-is-asked
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: "rack.answeredAt >= known.askedAt.Add(denialTime)"
   new: "rack.answeredAt != 0"
-  test: internal/replica TestRackThatHasLongHadALinkGetsTimeToAnswer
+  test: internal/replication/replica TestRackThatHasLongHadALinkGetsTimeToAnswer
 - name: brief-link-denies
-  file: internal/replica/server_racks.go
+  file: internal/replication/replica/server_racks.go
   old: "now >= answer.dueAt && isFlushed"
   new: "isFlushed"
-  test: internal/replica TestVerdictOnTheSuspectsOfASwitch
+  test: internal/replication/replica TestVerdictOnTheSuspectsOfASwitch
 - name: rack-denies-a-later-record
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: "s.host.ReadClock(rack.answeredAt) >= max("
   new: "s.host.ReadClock(rack.answeredAt) >= min(0, "
-  test: internal/replica TestVerdictOnTheSuspectsOfASwitch
+  test: internal/replication/replica TestVerdictOnTheSuspectsOfASwitch
 - name: verdict-precedes-the-flush
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: "isFlushed := s.Tracker.HasFlushedSources()"
   new: "isFlushed := true"
-  test: internal/replica TestNoVerdictByTimeBeforeEverySourceIsFlushed
+  test: internal/replication/replica TestNoVerdictByTimeBeforeEverySourceIsFlushed
 - name: stale-suspect-waits-for-no-switch
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: "case known.mayBeStale && "
   new: "case false && "
-  test: internal/replica TestSuspectFromBeforeAPossibleCollectionWaitsForEverySwitch
+  test: internal/replication/replica TestSuspectFromBeforeAPossibleCollectionWaitsForEverySwitch
 - name: stale-copy-is-trusted
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: "p.floor == 0 ||"
   new: "true ||"
-  test: internal/sim TestCollectedAddressDoesNotReturnThroughEmptyReflectors
+  test: internal/lab/sim TestCollectedAddressDoesNotReturnThroughEmptyReflectors
 - name: denial-removes-a-later-claim
-  file: internal/replica/client_sweep.go
+  file: internal/replication/replica/client_sweep.go
   old: "return !isDenied || record.getClaimTime() > claimedAt"
   new: "return !isDenied || claimedAt < 0"
   test: internal/edge TestSweepRemovesOnlyWhatAReflectorDenies
 - name: returning-switch-is-not-asked-about-unproven-records
-  file: internal/replica/server_peers.go
+  file: internal/replication/replica/server_peers.go
   old: "p.sendUnproven(s.unproven.listSorted())"
   new: "p.sendUnproven(nil)"
-  test: internal/replica TestSwitchThatReturnsAfterTheVerdictWithdrawsAnUnprovenRecord
+  test: internal/replication/replica TestSwitchThatReturnsAfterTheVerdictWithdrawsAnUnprovenRecord
 - name: switch-with-evidence-takes-an-unproven-record
-  file: internal/replica/client_sweep.go
+  file: internal/replication/replica/client_sweep.go
   old: "; message.IsMerged && "
   new: "; false && "
   test: internal/edge TestUnprovenRecordIsRefusedOnlyByATableThatHasHadIt
 - name: denial-leaves-no-tombstone
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: " || len(known.holders) > 0)"
   new: ")"
-  test: internal/replica TestRecordThatARackHasDeniedDoesNotReturnFromACurrentTable
+  test: internal/replication/replica TestRecordThatARackHasDeniedDoesNotReturnFromACurrentTable
 - name: denial-waits-for-no-switch
-  file: internal/replica/server_suspects.go
+  file: internal/replication/replica/server_suspects.go
   old: "len(s.denied) == 0 || !s.hasMeshHeardSwitches()"
   new: "len(s.denied) == 0"
-  test: internal/replica TestHolderLearnsOfARacksDenialOnceEverySwitchIsHeard
+  test: internal/replication/replica TestHolderLearnsOfARacksDenialOnceEverySwitchIsHeard

@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/peerbench"
+	"bilvane.example/evpn/internal/lab/peerbench"
 )
 
 const description = `Drive route reflectors through a load, moves and a storm with plain iBGP clients, and verify

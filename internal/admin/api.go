@@ -6,11 +6,11 @@ import (
 	"encoding/json"
 	"time"
 
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtls"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/mtls"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 // Role is the kind of a node.

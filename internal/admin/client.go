@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // ErrUnsupported means that the node's role lacks the operation, or that it exists only in a lab.

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 const (

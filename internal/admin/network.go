@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 // handshakeTimeout bounds how long a client without a certificate stays connected.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 func requireResult[Result any](result Result, err error) Result {

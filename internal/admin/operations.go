@@ -6,8 +6,8 @@ import (
 	"net/http"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // MaxListedAddresses bounds AddressFilter.Limit.

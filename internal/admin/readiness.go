@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 const readinessPollInterval = 50 * time.Millisecond

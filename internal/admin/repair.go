@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // RetireRequest makes a reflector withdraw the addresses of Racks, and remove the attachments that

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func TestIncompleteKeyIsRefused(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
 )
 
 // SessionVersion is the version of the sessions between switches and reflectors. Nodes of different ones refuse each other.

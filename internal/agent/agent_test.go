@@ -14,10 +14,10 @@ import (
 	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/agent/agenttest"
 	"bilvane.example/evpn/internal/agent/vmstore"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/rack/racktest"
 )

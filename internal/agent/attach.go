@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/portpolicy"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/portpolicy"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
-	"bilvane.example/evpn/internal/tap"
+	"bilvane.example/evpn/internal/sys/tap"
 )
 
 // admissionTimeout bounds the wait of an attach for a switch that does not answer.

@@ -2,7 +2,7 @@ package agent
 
 import (
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // markDownPorts sets IsDown in list. It asks the kernel, so it must not run on the loop.

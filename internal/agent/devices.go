@@ -3,10 +3,10 @@ package agent
 import (
 	"os"
 
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/rack"
-	"bilvane.example/evpn/internal/tap"
+	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/tap"
 )
 
 // Devices has the functions of package tap, which a simulation replaces.

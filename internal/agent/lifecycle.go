@@ -8,7 +8,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/rack"
 )
 

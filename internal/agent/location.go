@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/agent/vmstore"
-	"bilvane.example/evpn/internal/atomicfile"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/sys/atomicfile"
 )
 
 // The store follows a change of data_dir, or of its default. A location file in ADMIN_SOCKET.vms and one in FILE.vms name its

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // completeReservedMACs sets the default of an attach request. One that continues a VM of another rack is a copy of a response, so

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/portpolicy"
+	"bilvane.example/evpn/internal/codec/portpolicy"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const plainMAC, firstVirtualMAC, secondVirtualMAC fabric.MAC = 0x020000000009, 0x5e000101, 0x5e000102

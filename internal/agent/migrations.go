@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
-	"bilvane.example/evpn/internal/tap"
+	"bilvane.example/evpn/internal/sys/tap"
 )
 
 // The source of a migration keeps the VM's settings from admin.BeginMigration until the caller commits or aborts.

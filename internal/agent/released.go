@@ -13,9 +13,9 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/tap"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/tap"
 )
 
 // Releases 0.2 and 0.3 keep one file per VM in ADMIN_SOCKET.vms. 0.3 adds the versions of the unchanged configured VMs, an empty

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/portpolicy"
+	"bilvane.example/evpn/internal/codec/portpolicy"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/rack"
-	"bilvane.example/evpn/internal/tap"
+	"bilvane.example/evpn/internal/sys/tap"
 )
 
 // restoreVMs runs before the loop, and deletes from records those that are obsolete or unreadable. One VM that cannot be restored does

@@ -10,10 +10,10 @@ import (
 	"sync"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 // A change that a call orders is committed to the store before it takes effect, so a call that fails changes nothing.

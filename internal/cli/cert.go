@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/deploy"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/ops/deploy"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 // certOptions holds the flags of 'evpn cert'.

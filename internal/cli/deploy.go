@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/cli/operatorcmd"
-	"bilvane.example/evpn/internal/deploy"
+	"bilvane.example/evpn/internal/ops/deploy"
 )
 
 func newDeployCommand() *cobra.Command {

@@ -17,8 +17,8 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/daemon"
-	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/member"
 )
 

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/cli/result"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/ops/operator"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/release"
+	"bilvane.example/evpn/internal/core/release"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"path/filepath"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // DefaultListen is the endpoint of a node whose configuration omits listen.

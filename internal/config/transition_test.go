@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func listPeers(numbers ...int) (peers []Peer) {

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const (

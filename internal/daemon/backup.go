@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/backup"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/reflector"
-	"bilvane.example/evpn/internal/store"
+	"bilvane.example/evpn/internal/sys/backup"
+	"bilvane.example/evpn/internal/sys/store"
 )
 
 const (

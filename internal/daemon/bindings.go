@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 func (process *process) handleBindingQueries(machine router) {

@@ -3,8 +3,8 @@ package daemon
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/carrier"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/sys/carrier"
 )
 
 // carrierPollInterval covers the changes without an event: a reload of the links, or of the routing rules.

@@ -13,12 +13,12 @@ import (
 	"sync"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/atomicfile"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/reflector"
+	"bilvane.example/evpn/internal/sys/atomicfile"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 // drainSuffix follows the path of the configuration file. A reflector is often drained to replace the disk

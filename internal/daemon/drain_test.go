@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 type mockDrainable struct{ state drainState }

@@ -4,9 +4,9 @@ import (
 	"errors"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/pki"
-	"bilvane.example/evpn/internal/store"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/pki"
+	"bilvane.example/evpn/internal/sys/store"
 )
 
 // CheckFiles reads the certificates, the keys, the saved drain and the identity of the store that settings names, as the node would at its start.

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/release"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/release"
+	"bilvane.example/evpn/internal/replication/table"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 // callOnLoop runs function on the event loop, which owns the state machine.

@@ -5,8 +5,8 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/fabric"
 )
 
 // linkRemoval drains the links that a switch's file removes, so that their racks and the other switches leave them first.

@@ -12,11 +12,11 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtls"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/mtls"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 // process holds what every role needs.

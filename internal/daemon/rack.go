@@ -7,12 +7,12 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/agent"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 // RunRackHost runs a process that hosts racks until ctx is canceled.

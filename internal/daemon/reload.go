@@ -14,10 +14,10 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/atomicfile"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/sys/atomicfile"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 const transitionHeader = "# An unfinished 'evpn config apply' wrote this file, with both the old and the new peers. Run it again.\n"

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 func TestNewContentOfKeyFileNeedsRestart(t *testing.T) {

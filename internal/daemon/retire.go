@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/reflector"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // withdrawalCommitTimeout bounds the wait of a repair for the disk. A repair must also work on one that is failing.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtls"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/mtls"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 // enableTLS puts TLS, if router configures it, directly below the state machine. So a lab's delays

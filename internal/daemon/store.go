@@ -6,11 +6,11 @@ import (
 	"sync"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/reflector"
-	"bilvane.example/evpn/internal/store"
+	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/store"
 )
 
 // loopStore is the node.Store of a reflector: it reports the store's results on the event loop.

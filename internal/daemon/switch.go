@@ -8,9 +8,9 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 )
 
 // RunSwitch runs an edge switch until ctx is canceled.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/replication/table"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 func (process *process) handleSwitchOperations(machine *edge.Switch) {

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/replication/table"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 // scanBudget is the number of records after which a scan returns to the event loop, so that it

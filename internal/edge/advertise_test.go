@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/learning"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
 )
 
 // A reflector whose only peer has a full disk returns each route, and acknowledges none.

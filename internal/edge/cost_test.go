@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/peering/peeringtest"
-	"bilvane.example/evpn/internal/replica"
-	"bilvane.example/evpn/internal/table"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
+	"bilvane.example/evpn/internal/replication/replica"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 const (

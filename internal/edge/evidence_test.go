@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/tuning"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/tuning"
+	"bilvane.example/evpn/internal/link/mtu"
 )
 
 // newTwoNextHopFixture gives remoteRack a link to stranger too, which answers no echo. It returns a frame that hashes to remoteSwitch.

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/learning"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/wire"
 )
 
 // newExpiredFixture returns a switch whose only rack has just expired.

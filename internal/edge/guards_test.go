@@ -4,14 +4,14 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/paths"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/peering/peeringtest"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/link/bfd"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
 
 const broadcastMAC fabric.MAC = 0xffff_ffff_ffff

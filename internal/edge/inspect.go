@@ -3,10 +3,10 @@ package edge
 import (
 	"fmt"
 
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/device"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // Status summarizes a switch.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 func (f *fixture) expectReasons(t *testing.T, expected ...node.Reason) {

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
 )
 
 // newFixtureWithSibling returns a switch whose rack has another link that is up.

@@ -3,10 +3,10 @@ package edge
 import (
 	"testing"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 func TestCopyForItsSourceRackFollowsNewerRecord(t *testing.T) {

@@ -1,8 +1,8 @@
 package edge
 
 import (
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // SetCarrier reports the physical state of the link to rack.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/device"
-	"bilvane.example/evpn/internal/node"
 )
 
 func TestOverloadedHostRequestsLongerDetectionWhileUnserved(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 func TestPrefetchDatagramsNeitherSendsNorAllocates(t *testing.T) {

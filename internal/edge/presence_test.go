@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
 )
 
 func TestFrameClaimsOnlyNumberWithinItsStay(t *testing.T) {

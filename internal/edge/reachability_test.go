@@ -3,9 +3,9 @@ package edge
 import (
 	"testing"
 
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/paths"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
 )
 
 func TestMassRemovalWaits(t *testing.T) {

@@ -2,9 +2,9 @@ package edge
 
 import (
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
 )
 
 // Reconfigure replaces the settings by a result of config.Switch.MergeReloadable. It closes only the

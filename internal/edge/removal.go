@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
 )
 
 // A switch's record of a rack's other link does not show that this is being removed too. The rack does know: it stops

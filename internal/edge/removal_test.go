@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 func TestRemovalOfWorkingLinkNeedsConsentOfItsRack(t *testing.T) {

@@ -3,9 +3,9 @@ package edge
 import (
 	"testing"
 
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 func TestPreparedMigrationsReserveAddressesUpToLimit(t *testing.T) {

@@ -3,8 +3,10 @@
 package edge
 
 import (
-	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/feeds"
 	"bilvane.example/evpn/internal/edge/forwarding"
@@ -12,11 +14,9 @@ import (
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/peering"
-	"bilvane.example/evpn/internal/replica"
+	"bilvane.example/evpn/internal/link/bfd"
+	"bilvane.example/evpn/internal/link/peering"
+	"bilvane.example/evpn/internal/replication/replica"
 )
 
 // Switch implements node.Machine and node.TableReader. Its components point to each other, so it must not be copied.

@@ -3,9 +3,9 @@ package edge
 import (
 	"testing"
 
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/paths"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 )
 
 func TestUnknownUnicastIsDroppedAfterItsHold(t *testing.T) {

@@ -3,9 +3,9 @@ package rack
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/portpolicy"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/portpolicy"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A port can outlive its guest's stay, and precede it. So only the guest's own frames, or the orchestrator's

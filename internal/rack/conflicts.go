@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"bilvane.example/evpn/internal/clock"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/clock"
 )
 
 // readFabricTime falls back on the wall clock while no switch has given the rack its time.

@@ -3,8 +3,8 @@ package rack
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A guest may add a declared IP at any time without sending a frame, and a learned claim of that IP need not reach its rack.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/portpolicy"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/portpolicy"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 

@@ -3,8 +3,8 @@ package rack
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A port may also send from the further MACs that mayUseMAC permits. Such a MAC floats: the rack hosts it as an

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 func TestFloodLeaseHasOneHolderAtATime(t *testing.T) {

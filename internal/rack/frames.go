@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // The errors of SendFrame, besides ErrUnknownRack and ErrUnknownVM.

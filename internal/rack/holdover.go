@@ -1,9 +1,9 @@
 package rack
 
 import (
-	"bilvane.example/evpn/internal/clock"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/clock"
 )
 
 // handleHoldover stores a switch's fabric time, or if sentTime is zero, answers with the held time or zero.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 func TestUnsettledHostNamesItsLinks(t *testing.T) {

@@ -3,7 +3,7 @@ package rack
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 type ipKey struct {

@@ -1,7 +1,7 @@
 package rack
 
 import (
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // An inactive or failed port does not use its own MAC, so another port that lists it may. A rack has one entry per address.

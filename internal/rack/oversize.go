@@ -3,10 +3,10 @@ package rack
 import (
 	"fmt"
 
+	"bilvane.example/evpn/internal/codec/portpolicy"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
-	"bilvane.example/evpn/internal/portpolicy"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/mtu"
 )
 
 func (host *Host) isOversize(frame []byte) bool {

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/portpolicy"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/portpolicy"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func (port *attachedPort) getMACs() portpolicy.MACs {

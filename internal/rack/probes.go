@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A real guest gets a switch's ARP probe in the form of packet.AppendSelfProbe, which changes nothing in it and

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // Reconfigure makes the racks and their links match settings. A rack that stays keeps its VMs and

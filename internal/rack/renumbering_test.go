@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
 )
 
 func TestRenumberedGuestIsNotSuperseded(t *testing.T) {

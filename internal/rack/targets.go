@@ -3,8 +3,8 @@ package rack
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // No switch learns an IP on a VLAN or from DHCP, and an IPv6 binding is collected with its address. So a port keeps

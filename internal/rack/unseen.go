@@ -3,8 +3,8 @@ package rack
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // The announcement of a guest that has not started, or has stopped, is suspended, so no switch probes it. The rack

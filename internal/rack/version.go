@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // The version of a managed VM is its sequence number, then its revision. Only the orchestrator raises the sequence

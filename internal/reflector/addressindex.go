@@ -1,8 +1,8 @@
 package reflector
 
 import (
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // maxBufferedCount changes fit the processor's second-level cache.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // The limits are separate, so that neither kind of connection can lock out a switch or reflector.

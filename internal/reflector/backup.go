@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"bilvane.example/evpn/internal/durability"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/durability"
 )
 
 // Checkpoint brings to this reflector's disk every address that was durable when it was made. Two other

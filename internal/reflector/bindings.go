@@ -3,9 +3,9 @@ package reflector
 import (
 	"cmp"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // This overflows at compile time if a peer could send more digests than a table has.

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/peering/peeringtest"
-	"bilvane.example/evpn/internal/table"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 func newBinding(index int, rack fabric.RackID) fabric.Binding {

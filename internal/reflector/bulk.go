@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/replica"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/replication/replica"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/peering/peeringtest"
-	"bilvane.example/evpn/internal/replica"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
+	"bilvane.example/evpn/internal/replication/replica"
 )
 
 func TestPullsRunInTheOrderOfTheirRequestsAndAfterJoins(t *testing.T) {

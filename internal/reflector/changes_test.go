@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/peering/peeringtest"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
 
 // disconnectSecondSwitch starts a new session of the second switch to get its cursor, and closes it.

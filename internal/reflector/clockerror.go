@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/tuning"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/tuning"
 )
 
 // A start lag above maxIdleStartLag slows moves down, so it is measured continuously and its fall is announced.

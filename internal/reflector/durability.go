@@ -3,10 +3,10 @@ package reflector
 import (
 	"errors"
 
-	"bilvane.example/evpn/internal/durability"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/replica"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/replication/durability"
+	"bilvane.example/evpn/internal/replication/replica"
 )
 
 // GetBarrierState implements durability.Session.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/durability"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/replication/durability"
 )
 
 func TestLostStoreIsRewrittenBeforeAnyAcknowledgement(t *testing.T) {

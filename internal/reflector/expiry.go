@@ -3,8 +3,8 @@ package reflector
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // updateExpiry follows a change of links, those of rack, and reports whether rack has expired or returned.

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/peering/peeringtest"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
 
 // countStandbyBatches returns how many batches a standby feed gets in 6 s of moves, while meshPeer reports adjacency.

@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/peering/peeringtest"
-	"bilvane.example/evpn/internal/table"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // The first switch has rack 1, and the second rack 2.

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/gateway"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/interop/gateway"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // gatewayLink implements gateway.Table. A reflector without the gateway setting has none.

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/codec/bgp"
+	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/peering/peeringtest"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/bfd"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
 
 func encodeBFD() []byte {

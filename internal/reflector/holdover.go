@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/clock"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/clock"
 )
 
 // recordHoldover keeps the time that a restarted switch has from its racks. A delay only makes it earlier.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/gateway"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/rib"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/interop/gateway"
+	"bilvane.example/evpn/internal/interop/rib"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
 )
 
 func TestDelayedRouteIsAcceptedOnlyInItsLeaseEpoch(t *testing.T) {

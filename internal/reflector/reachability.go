@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // probationIntervals is the time, in BFD intervals, for which a new session with a reflector counts as

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // Reconfigure replaces the settings by a result of config.Reflector.MergeReloadable. It closes only the

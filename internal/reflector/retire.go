@@ -3,8 +3,8 @@ package reflector
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // An operator's removals are ordinary records, which take the same merge path as any other.

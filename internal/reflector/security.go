@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/codec/bgp"
+	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // refusalLogInterval bounds the log of peers that keep redialing.

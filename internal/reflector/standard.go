@@ -3,12 +3,12 @@ package reflector
 import (
 	"errors"
 
-	"bilvane.example/evpn/internal/bgp"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/gateway"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/rib"
-	"bilvane.example/evpn/internal/session"
+	"bilvane.example/evpn/internal/codec/bgp"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/interop/gateway"
+	"bilvane.example/evpn/internal/interop/rib"
+	"bilvane.example/evpn/internal/link/session"
 )
 
 // A standard speaker has no BFD and takes no part in the versioned table. Its peer is never

@@ -1,8 +1,8 @@
 package reflector
 
 import (
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // updateSuspension follows the suspension of p's session.

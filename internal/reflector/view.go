@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // After its start or a stall, a reflector's reachable set lacks the peers that are on their way back, and after a

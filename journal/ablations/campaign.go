@@ -19,7 +19,7 @@ import (
 	"bilvane.example/evpn/internal/lab/chaos"
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
-	"bilvane.example/evpn/internal/sim"
+	"bilvane.example/evpn/internal/lab/sim"
 )
 
 func makeBatch(firstSeed uint64, group string, count uint64) (sim.Batch, func(seed uint64) string) {

@@ -16,7 +16,7 @@ import (
 	"bilvane.example/evpn/internal/lab/chaos"
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
-	"bilvane.example/evpn/internal/sim"
+	"bilvane.example/evpn/internal/lab/sim"
 )
 
 func getScenario(seed uint64) (*scenario.Scenario, error) {

@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. Control (the switch has run once, and is then killed): 0 of 2.
 
-**Cause:** `advanceVerification` (internal/replica/server_retention.go) treats a new fabric as one that has lost its history, and waits for `hasHeardSwitches`. The hour counts from each process's start. `getHistoryLostAt` (internal/reflector/recovery.go) reports the time since which this process serves, so each restart also suspends the timeouts of every address learned before it (`hasLatestNumber`).
+**Cause:** `advanceVerification` (internal/replication/replica/server_retention.go) treats a new fabric as one that has lost its history, and waits for `hasHeardSwitches`. The hour counts from each process's start. `getHistoryLostAt` (internal/reflector/recovery.go) reports the time since which this process serves, so each restart also suspends the timeouts of every address learned before it (`hasLatestNumber`).
 
 **Fix:** store when the history began, count the hour from then, and report that time.
 

@@ -14,7 +14,7 @@
 
 **Fix:** require `io.EOF` from a following `decoder.Token()`. That also applies the size limit to the whole body.
 
-**Same mistake:** every operation, since all use this handler. It also accepts keys in another letter case, such as `"RACK"`. internal/web/server.go:137 decodes the same way.
+**Same mistake:** every operation, since all use this handler. It also accepts keys in another letter case, such as `"RACK"`. internal/ops/web/server.go:137 decodes the same way.
 
 ## Fix
 

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/operator/apply_file_leaves_
 - **Expected:** the drain stays.
 - **Got:** it ends without a message.
 - **Runs:** 2 of 2 fail. `--control`, without the removal, passes.
-- **Cause, from the code:** `ApplyFile` (internal/operator/apply_file.go) removes the `.drain` file of its drain only if the file is not applied.
+- **Cause, from the code:** `ApplyFile` (internal/ops/operator/apply_file.go) removes the `.drain` file of its drain only if the file is not applied.
 - **Earlier builds, 1 run each:** 9e7446b passes, so this is a regression of [that fix](concurrent-applies-remove-both-links.md). The command of 0e3c786 was not run.
 
 ## Fix

@@ -6,7 +6,7 @@
 - **Got:** Exit 2, "no reflector is serving". The replacement serves only after a switch connects, and no switch learns of it without the apply. Also seen once with two dead reflectors and one replacement. Two replacements work.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. A second reflector survives.
-- **Cause:** internal/operator/apply.go:235: `checkRemovals` needs a serving reflector before any change.
+- **Cause:** internal/ops/operator/apply.go:235: `checkRemovals` needs a serving reflector before any change.
 - **Suggested fix:** Run the add phase first, or take the attachments from the switches if no reflector serves.
 - **Same mistake:** It turns skipped_reflector_blocks_every_recovery into a deadlock. `retire` and `restart` of switches have the same condition.
 

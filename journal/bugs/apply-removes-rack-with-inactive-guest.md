@@ -5,7 +5,7 @@
 - **Expected:** Exit status 1, as if the rack process had kept another rack.
 - **Got:** Exit status 0. The switches drop the links. `vm activate` then succeeds, and the guest has no traffic.
 - **Runs:** 2 of 2 fail. `--control` passes.
-- **Cause:** Only `checkRackLink` (internal/operator/apply_checks.go) looks for TAP devices, and it asks only the rack processes of the new inventory. `checkUnlistedRack` looks only for addresses.
+- **Cause:** Only `checkRackLink` (internal/ops/operator/apply_checks.go) looks for TAP devices, and it asks only the rack processes of the new inventory. `checkUnlistedRack` looks only for addresses.
 - **0e3c786:** It has the bug (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/apply_removes_rack_with_inactive_guest.py` shows it.

@@ -5,7 +5,7 @@
 - **Expected:** The limit is 2000.
 - **Got:** It is 5, and is in the node's file. `config diff -i` prints only "(only the node's file)", and neither inventory command names the limit.
 - **Runs:** 2 of 2 fail. `--control` passes.
-- **Cause:** `KeepLimits` (internal/deploy/limits.go) takes the running value, not that of the node's file.
+- **Cause:** `KeepLimits` (internal/ops/deploy/limits.go) takes the running value, not that of the node's file.
 - **0e3c786 and 012c370:** Neither has it (1 run each).
 
 Found by an independent tester (a model). `test/bugs/operator/apply_saves_temporary_limit.py` shows it.

@@ -6,7 +6,7 @@
 - **Got:** `racks-1: applied and saved`. The rack's only link is down, and its guest has no network. The reflectors then refuse their step, too late.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. The operator reaches leaf-1: `leaf-1 keeps its link to rack 1`.
-- **Cause:** Only `finishSwitch` waits for a replacement, and a skipped switch has no step. The rack process gets plain `finishNode` (internal/operator/apply.go:99), and `Host.Reconfigure` removes any link (internal/rack/reconfigure.go).
+- **Cause:** Only `finishSwitch` waits for a replacement, and a skipped switch has no step. The rack process gets plain `finishNode` (internal/ops/operator/apply.go:99), and `Host.Reconfigure` removes any link (internal/rack/reconfigure.go).
 - **Suggested fix:** Before a rack process finishes, wait until each rack that loses a working link has a remaining one that is up.
 - **Same mistake:** By the code: `retire`, which always skips, with such an edit in the file; and a switch that no reflector hears, because `isWorking` then omits the wait.
 

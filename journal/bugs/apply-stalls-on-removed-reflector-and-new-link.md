@@ -6,7 +6,7 @@
 - **Got:** Each run exits 1 after `--settle-timeout`, because `none of the rack's links in the inventory is up`. The new links stay down.
 - **Runs:** 4 of 4. 0e3c786 has it too.
 - **Control:** passes 2 of 2, with the two edits applied one after the other.
-- **Cause:** A new link is pending until each connected reflector permits it (`AdvanceRacks`, internal/edge/feeds/sync.go). rr-2 is no longer in the inventory, so it never does. A switch drops rr-2 only after `drainLink` (internal/operator/apply.go), which waits for another switch's new link.
+- **Cause:** A new link is pending until each connected reflector permits it (`AdvanceRacks`, internal/edge/feeds/sync.go). rr-2 is no longer in the inventory, so it never does. A switch drops rr-2 only after `drainLink` (internal/ops/operator/apply.go), which waits for another switch's new link.
 - **Same cause:** A reflector that stays in the inventory but loses the switch keeps only its old racks (`Reflector.KeepRemoved`), in 1 run. From the code, no exchange is needed once the waiting switches fill `--parallel`.
 
 ## Fix

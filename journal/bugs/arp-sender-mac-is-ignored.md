@@ -8,7 +8,7 @@
 - **Control:** The guest first announces its own IP. Passes 3 of 3.
 - **Cause:** `LearnSource` (internal/edge/learning/learn.go:63, 94) takes `arp.SenderIP` without comparing `arp.SenderMAC` with the source, as `snoopARP` (snoop.go:41) does. `answerProbes` (internal/rack/probes.go:163-169) rewrites the guest's reply with the port's MAC, so verification confirms the record.
 - **Suggested fix:** In both, ignore the sender IP unless the sender MAC equals the frame's source.
-- **Other places:** By reading: `GetClaimedIP` (internal/packet/nd.go:175) and `receiveBindingReply` (prober.go:285), which ignores `nd.LinkMAC`.
+- **Other places:** By reading: `GetClaimedIP` (internal/codec/packet/nd.go:175) and `receiveBindingReply` (prober.go:285), which ignores `nd.LinkMAC`.
 
 ## Fix
 

@@ -6,7 +6,7 @@
 - **Got:** `backup` exits 0 and replaces the good file. With the bit in the write-ahead log, `restore` exits 0 with about half of the 20 addresses. With the bit in a table file, `restore` refuses, and no usable backup remains. The reflector stays settled.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. No bit is flipped.
-- **Cause:** internal/backup/backup.go, `Write`, archives the checkpoint without reading it. internal/store/store.go, `writeSnapshot`, omits the `COMMIT` marker, so Pebble takes the damage for a torn write.
+- **Cause:** internal/sys/backup/backup.go, `Write`, archives the checkpoint without reading it. internal/sys/store/store.go, `writeSnapshot`, omits the `COMMIT` marker, so Pebble takes the damage for a torn write.
 - **Suggested fix:** Write the marker into the snapshot. Open and scan the snapshot before its first byte is sent, and start the store's rewrite if that fails.
 - **Same mistake:** The lab's snapshots use `writeSnapshot` too.
 

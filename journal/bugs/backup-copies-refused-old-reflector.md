@@ -6,7 +6,7 @@
 - **Got:** "Wrote the store of rr-3", and exit 0. The file has neither durable VM, and all three deleted ones.
 - **Runs:** 3 of 3. The refusal needs both releases.
 - **Control:** passes 2 of 2. Every node runs the new binary.
-- **Cause:** `ListBackupSources` (internal/operator/backup.go) takes each serving reflector, the one with the most addresses first. The check for completeness is in the reflector, and 0e3c786 has none.
+- **Cause:** `ListBackupSources` (internal/ops/operator/backup.go) takes each serving reflector, the one with the most addresses first. The check for completeness is in the reflector, and 0e3c786 has none.
 - **Same mistake (not run):** with equal counts, an old reflector that is first in the inventory. It is also the fallback after the upgraded ones have rightly refused.
 - **Proposed fix:** leave out reflectors below `admin.FeatureLevel` if an upgraded one answers, unless `--force` is given. Warn if all are old.
 

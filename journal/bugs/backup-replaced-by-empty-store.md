@@ -6,7 +6,7 @@
 - **Got:** Exit 0, and the good file is replaced by one with 0 of 10 addresses: 24 of 36 backups. K18 has the empty table, but not the loss of a backup.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. `config apply` runs first.
-- **Cause:** internal/daemon/backup.go:21 checks only `IsServing`, although the reflector reports `source_skipped` for every switch. internal/operator/source.go, `SelectSource`, takes the first answer with a majority, which the new reflectors form alone.
+- **Cause:** internal/daemon/backup.go:21 checks only `IsServing`, although the reflector reports `source_skipped` for every switch. internal/ops/operator/source.go, `SelectSource`, takes the first answer with a majority, which the new reflectors form alone.
 - **Suggested fix:** Refuse a backup from a reflector that started empty and has skipped sources. Select the largest table among reflectors without `disk_failing`.
 - **Same mistake:** `backup` also selects a reflector with a full disk, and failed 2 of 6 times beside two healthy ones. `locate`, `forget`, `trace` and `drain` use `SelectSource`.
 

@@ -8,7 +8,7 @@ Found by an independent tester (a model). `test/bugs/connectors/both_gateways_ig
 - **Got:** the record has no IP. It then stays in rack 921, which has no route, for 17 s (20 s after the race) with a KEEPALIVE every second. With one every 30 s, the wrong record lasted 40 s.
 - **Runs:** 3 of 3. A random workload with up to 30 ms of jitter per session gave the wrong IP in 3 of 5 runs of 50 to 80 s, once without any fault. **Control** (no lag): passes.
 - **Released build (0e3c786):** passes. This is a regression.
-- **Cause (from the code):** `noteEvidence` (internal/gateway/evidence.go) does not clear `overwrittenAt` when this gateway itself replaces the other gateway's record. reflector-1 has the entry from reflector-2's record of rack 920, and writes the move. At the MAC/IP route, `getContradictionTime` finds that the paths do not match its own record, and returns the old time. reflector-2 cannot explain that record either. Each takes the other for the writer, so `hasEveryRoute` is false at both for `maxSpeakerLag`, for every change that does not raise the MAC Mobility number.
+- **Cause (from the code):** `noteEvidence` (internal/interop/gateway/evidence.go) does not clear `overwrittenAt` when this gateway itself replaces the other gateway's record. reflector-1 has the entry from reflector-2's record of rack 920, and writes the move. At the MAC/IP route, `getContradictionTime` finds that the paths do not match its own record, and returns the old time. reflector-2 cannot explain that record either. Each takes the other for the writer, so `hasEveryRoute` is false at both for `maxSpeakerLag`, for every change that does not raise the MAC Mobility number.
 
 ## Fix
 

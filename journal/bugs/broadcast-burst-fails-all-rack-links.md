@@ -12,7 +12,7 @@
 
 This differs from K57 and K63: the process is running, inside one iteration of its loop.
 
-**Cause:** `receiveDatagrams` (internal/driver/datagrams.go:86) is bounded by messages, not by time. `maxDataBatches` (loop.go:20) is meant as 256 datagrams, but with `UDP_GRO` a message holds up to 64. Each broadcast costs one write per port (internal/rack/ports.go:115). So about 950,000 writes run without an `Advance`, and no BFD packet leaves for any rack of the process.
+**Cause:** `receiveDatagrams` (internal/sys/driver/datagrams.go:86) is bounded by messages, not by time. `maxDataBatches` (loop.go:20) is meant as 256 datagrams, but with `UDP_GRO` a message holds up to 64. Each broadcast costs one write per port (internal/rack/ports.go:115). So about 950,000 writes run without an `Advance`, and no BFD packet leaves for any rack of the process.
 
 **Fix:** check the elapsed time between datagrams. After `minInputTime`, run `Advance` and the other descriptors, and keep the rest of the batch.
 

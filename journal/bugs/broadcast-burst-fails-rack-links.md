@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. **Control** (no broadcasts): no failure, no loss.
 
-**Cause:** internal/driver/loop.go:170 bounds the data socket's input by messages (256, each up to 64 datagrams with UDP_GRO), not by time. Each broadcast costs one synchronous TAP write per port (internal/rack/ports.go:115). The loop sends no BFD packet until all writes end.
+**Cause:** internal/sys/driver/loop.go:170 bounds the data socket's input by messages (256, each up to 64 datagrams with UDP_GRO), not by time. Each broadcast costs one synchronous TAP write per port (internal/rack/ports.go:115). The loop sends no BFD packet until all writes end.
 
 **Fix:** check the elapsed time between datagrams, and run `Advance`. Queue the fan-out per tenant segment, with a budget of writes per iteration.
 

@@ -6,7 +6,7 @@
 - **Got:** Exit 0 and `dropped: 0`. 325 of 600 delivered frames are not in the pcap.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. The reader reads at once.
-- **Cause:** The command polls and writes in one loop (internal/operator/capture.go:46), so a blocked write lets the 2 s lease end. internal/edge/links/capture.go:56 then discards the buffer and its count, and the next read starts a new capture without a sign of the gap.
+- **Cause:** The command polls and writes in one loop (internal/ops/operator/capture.go:46), so a blocked write lets the 2 s lease end. internal/edge/links/capture.go:56 then discards the buffer and its count, and the next read starts a new capture without a sign of the gap.
 - **Suggested fix:** Mark the first read of a capture, and fail a later one whose capture is gone. Poll independently of the output.
 - **Same mistake:** By the code: any other 2 s between reads, such as Ctrl-Z, a slow disk or a slow response.
 

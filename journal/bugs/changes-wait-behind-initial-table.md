@@ -10,7 +10,7 @@ Found by an independent tester (a model). `test/bugs/connectors/changes_wait_beh
 - **Got:** the new MAC and the last withdrawal arrive after all 400,000 routes. Of 1,000 moves in one UPDATE, 744 did (one run). Nothing is lost.
 - **Runs:** 3 of 3 for both. **Control** (gobgpd with graceful restart; 200 withdrawals): passes, 3 of 3, in one run after 13,313 routes.
 - **Released build (0e3c786):** fails too, 2 of 2.
-- **Cause:** `classifyChange` (internal/rib/receive.go) returns `classBulk`
+- **Cause:** `classifyChange` (internal/interop/rib/receive.go) returns `classBulk`
   1. for each new route of a peer that has sent no End-of-RIB, without a time limit. GoBGP sends none without graceful restart. A move to its VTEP is a new route, because the RD differs.
   2. for a source's changes beyond 256 per `Advance`. That is deliberate, and not documented. By the code, the withdrawals after a lost session are bulk too.
 

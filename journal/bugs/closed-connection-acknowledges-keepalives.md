@@ -13,4 +13,4 @@ A kernel also retransmits for a paused process, which the emulator does not. The
 
 **Not changed at first:** another TCP model shifts the timing of the saved scenarios with loss.
 
-**Test:** `internal/sim/testdata/closed-connection-acknowledges-keepalives.yaml`, 1 of 30 timing streams.
+**Test:** `internal/lab/sim/testdata/closed-connection-acknowledges-keepalives.yaml`, 1 of 30 timing streams.

@@ -8,7 +8,7 @@ Found by an independent tester (a model). `test/bugs/connectors/cut_off_rack_los
 - **Got:** all unicast and broadcasts from FRR are lost until the heal: 2.8 to 2.9 s of a 3 s fault. A flow from another rack loses nothing.
 - **Runs:** 2 of 2, and 15 of 15 in exploration. **Control** (one switch is cut off): no loss, 2 of 2.
 - **Released build (0e3c786):** fails too, 2 of 2.
-- **Cause:** `classifyAttachments` (internal/gateway/export.go) drops unreachable switches, so the rack's last type 1 and type 3 routes are withdrawn. Our own switches use such a switch as a last resort.
+- **Cause:** `classifyAttachments` (internal/interop/gateway/export.go) drops unreachable switches, so the rack's last type 1 and type 3 routes are withdrawn. Our own switches use such a switch as a last resort.
 
 ## Duplicates
 
@@ -18,7 +18,7 @@ One run in which both links of a rack flapped had one duplicate too. No promise 
 
 ## Fix
 
-A gateway sends path requests to such a rack through a switch that it hears, and exports the links that answer (internal/gateway/cutoff.go). The datagrams are the existing ones, so no format changes.
+A gateway sends path requests to such a rack through a switch that it hears, and exports the links that answer (internal/interop/gateway/cutoff.go). The datagrams are the existing ones, so no format changes.
 The routes are still withdrawn at the detection, and return a round trip later. The script's flow loses 0 or 1 of 1,100 datagrams instead of 557.
 
 **Cost:** 10 requests a second and gateway for each dead or cut-off rack with exported addresses, and at most 2,560. Beyond 256 cut-off racks, or without an upgraded switch that reaches both sides, the loss remains.

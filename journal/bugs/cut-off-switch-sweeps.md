@@ -12,4 +12,4 @@ Deferred input and the leaving of a tenant segment already followed the lease.
 
 **Cost:** a deleted address stays on such a switch until 1.5 s after it has a reflector again. With 100, 190 and 200 ms of injected delay on the switch, one run each, the sweep is no later than before.
 
-**Test:** `internal/sim/testdata/sweep-of-cut-off-switch.yaml`, wrong in 13 of 30 timing streams before and in none after. The shrunk seed went from 22 of 30 to none.
+**Test:** `internal/lab/sim/testdata/sweep-of-cut-off-switch.yaml`, wrong in 13 of 30 timing streams before and in none after. The shrunk seed went from 22 of 30 to none.

@@ -13,7 +13,7 @@ The live reflectors restart with their intact disks, and each requests a copy of
 
 **Runs:** 4 of 4 exit 1. The control, in which both nodes have run for 2 s before they die, exits 0 (2 of 2). Random faults under load reached it in 2 of 3 runs, with 3 and 4 configured reflectors.
 
-**Cause:** a table is verified only after every configured reflector has been flushed, so `verifiedAt` and the floor stay zero. `MayHaveMissedCollection` (internal/replica/server_retention.go) then takes any copied record
+**Cause:** a table is verified only after every configured reflector has been flushed, so `verifiedAt` and the floor stay zero. `MayHaveMissedCollection` (internal/replication/replica/server_retention.go) then takes any copied record
 that is older than the retention for a possibly collected one, even if the own disk has the same record. `holdRecovery` (internal/reflector/suspects.go) calls `RequireSwitches` without regard to `hasIntactTable`.
 No collection can have happened: the absent reflector prevents it, and the disk has served with floor zero (`servedFloor`).
 

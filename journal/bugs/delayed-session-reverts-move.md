@@ -6,7 +6,7 @@
 - **Got:** 1 s after the move, switch-1 has the old rack again for 1 s.
 - **Runs:** 3 of 3 after the first fixes of the gateway. **Control** (no delay): passes, 2 of 2.
 - **Released build (0e3c786):** fails too, 2 of 2, in the same way.
-- **Cause (from the code):** `getSessionSince` (internal/gateway/evidence.go) takes a message that arrives after the record as proof. This one was sent before the move.
+- **Cause (from the code):** `getSessionSince` (internal/interop/gateway/evidence.go) takes a message that arrives after the record as proof. This one was sent before the move.
 
 ## Fix
 

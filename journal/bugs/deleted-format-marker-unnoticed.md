@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. Control (`marker.manifest.*` is deleted): 0 of 3.
 
-**Cause:** `addExisting` (internal/store/files.go:45) tracks only `.sst` files and `FABRIC`, because "opening a database creates its other files anew". Pebble creates the format marker only once.
+**Cause:** `addExisting` (internal/sys/store/files.go:45) tracks only `.sst` files and `FABRIC`, because "opening a database creates its other files anew". Pebble creates the format marker only once.
 
 **Fix:** track every existing file; `Remove` and `Rename` already untrack those that Pebble deletes.
 

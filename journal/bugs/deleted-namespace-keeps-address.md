@@ -10,11 +10,11 @@
 
 **Runs:** 3 of 3. **Control** (`ip link delete eth0` first): `failed`, aged out, no loss.
 
-**Cause:** internal/tap/tap.go:107 opens `/dev/net/tun` inside the guest's namespace. That descriptor's socket holds a reference to the namespace, so the kernel never destroys it.
+**Cause:** internal/sys/tap/tap.go:107 opens `/dev/net/tun` inside the guest's namespace. That descriptor's socket holds a reference to the namespace, so the kernel never destroys it.
 
 **Fix:** hold no reference to the namespace if the kernel permits that. Otherwise compare the inode at `netns` with the attached one in `watchInterfaces`, and on a difference fail the VM and close its device.
 
-**Same mistake:** internal/tap/redirect.go:44 keeps a netlink handle, and a TAP descriptor, in the namespace of `--interface --netns`. `failVM` never closes the device.
+**Same mistake:** internal/sys/tap/redirect.go:44 keeps a netlink handle, and a TAP descriptor, in the namespace of `--interface --netns`. `failVM` never closes the device.
 
 ## Fix
 

@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. Control (the tombstone is not collected): 0 of 2.
 
-**Cause:** `isSweepDue` (internal/replica/client_staging.go) waits `sweepDelay` for racks to advertise lost addresses again, even if the answering reflector is verified beyond the floor and so has lost none. docs/protocol.md (Collection) describes that wait; docs/guarantees.md lists no such limit.
+**Cause:** `isSweepDue` (internal/replication/replica/client_staging.go) waits `sweepDelay` for racks to advertise lost addresses again, even if the answering reflector is verified beyond the floor and so has lost none. docs/protocol.md (Collection) describes that wait; docs/guarantees.md lists no such limit.
 
 **Fix:** sweep at once if `st.verifiedAt` exceeds the floor and the reflector has not lost its history.
 

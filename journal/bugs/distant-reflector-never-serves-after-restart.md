@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/history/distant-reflector-n
 - **Got:** the switches close each new session with "the stream has been behind". The reflector does not serve within 20 s, and a new VM is not learned. With one site, it served after 3.7 s at 280 ms, after 9 s at 290 ms, and not within 42 s at 300 ms.
 - **Runs:** 3 of 3 fail. `--control`, whose sessions began before the delay, passes (1 run).
 - **Earlier builds, 1 run each:** 0e3c786 and e34e8ac fail too, so this is no regression.
-- **Cause:** `isStalled` (internal/peering/lag.go) took 250 ms without progress for a failed retransmission. A sender in slow start pauses for a round trip without any loss (inferred; no packets were captured).
+- **Cause:** `isStalled` (internal/link/peering/lag.go) took 250 ms without progress for a failed retransmission. A sender in slow start pauses for a round trip without any loss (inferred; no packets were captured).
   The path did not count as slow, because the Poll that measures it leaves after the pause has begun. At a round trip above 225 ms, its Final arrives after the timeout.
 - **Fix:** the timeout is at least the session's shortest round trip plus one BFD interval. The OPEN exchange gives the first sample, at both ends. Clock samples and Finals lower it.
   A sample above `tuning.MaxRoundTrip` is ignored. A first version counted it as 450 ms, and failed `journal/open/dial-behind-ended-delay.yaml` in 10 timing streams.

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/known/earlier_restart_sweep
 - **Expected:** switch 3 keeps the address.
 - **Got:** it deletes it 2.3 s after the heal, and lacks it until the VM's switch returns.
 - **Runs:** 3 of 3 fail. `--control`, without the first restart, passes 2 of 2. So does a run with a verification step between the two failures.
-- **Cause:** at the first restart two reflectors have every record, so `recordLostSource` (internal/replica/client_losses.go) sets `replicatedUntil` to its maximum. It returns early at each later restart while `hasLostSource` is set.
+- **Cause:** at the first restart two reflectors have every record, so `recordLostSource` (internal/replication/replica/client_losses.go) sets `replicatedUntil` to its maximum. It returns early at each later restart while `hasLostSource` is set.
   Only a rise of `verifiedAt` clears that, which the absent reflector prevents. `mayBeOnlyCopy` then takes every later record for replicated.
 - **0e3c786:** has it (1 run).
 

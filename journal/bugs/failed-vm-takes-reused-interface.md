@@ -14,7 +14,7 @@
 
 Found by an independent tester (a model).
 
-A name was taken for an identity. A VM's file now has the boot ID, the namespace's inode and cookie, and the interface index (internal/tap/identity.go). `tap.Open` compares them before it
+A name was taken for an identity. A VM's file now has the boot ID, the namespace's inode and cookie, and the interface index (internal/sys/tap/identity.go). `tap.Open` compares them before it
 touches the device. A failure is saved with the state from before it, and a failed VM opens nothing.
 
 A file of 0e3c786 has no identity. Its device must show that it is the VM's: an interface has the tc filter that the old process left, and a TAP guest's namespace has the VM's MAC.

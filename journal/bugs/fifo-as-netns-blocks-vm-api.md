@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. **Control** (a regular file): passes, 3 of 3.
 
-**Cause:** `enterNamespace` (internal/tap/tap.go:55) opens the path without `O_NONBLOCK`, while `addOrRepeat` holds `vmService.mutex`.
+**Cause:** `enterNamespace` (internal/sys/tap/tap.go:55) opens the path without `O_NONBLOCK`, while `addOrRepeat` holds `vmService.mutex`.
 
 **Fix (untested):** open with `O_NONBLOCK`. internal/daemon/reload.go already guards against a FIFO.
 

@@ -9,7 +9,7 @@ Found by an independent tester (a model). `test/bugs/connectors/filter_drops_eth
   That consequence was not run: the speakers are scripted, and the test kernel has no bond device for FRR's multihoming.
 - **Runs:** 2 of 2. **Control** (no `filters`): passes, 2 of 2.
 - **Released build (0e3c786):** fails too, 2 of 2.
-- **Cause:** `buildFilter` (internal/rib/filter.go) keeps only configured targets. A type 4 route has only an ES-Import target, for which `route_targets` has no syntax.
+- **Cause:** `buildFilter` (internal/interop/rib/filter.go) keeps only configured targets. A type 4 route has only an ES-Import target, for which `route_targets` has no syntax.
 
 ## Fix
 

@@ -9,7 +9,7 @@ Found by an independent tester (a model). `test/bugs/connectors/first_move_to_go
   Managed and unmanaged VMs are affected, and so is a plain detach of an unmanaged one. A plain detach of a managed VM is not.
 - **Runs:** 3 of 3. **Control** (the VM has moved once within the fabric): passes, 2 of 2.
 - **Released build (0e3c786):** fails too, 2 of 2.
-- **Cause:** `replaceMACRoutes` (internal/gateway/encode.go) omits the MAC Mobility community while the number is 0. GoBGP counts a missing community as -1, and so advertises 0. The tie goes to the lower next hop, which is ours. No switch is asked to probe the VM.
+- **Cause:** `replaceMACRoutes` (internal/interop/gateway/encode.go) omits the MAC Mobility community while the number is 0. GoBGP counts a missing community as -1, and so advertises 0. The tie goes to the lower next hop, which is ours. No switch is asked to probe the VM.
 
 ## Fix
 

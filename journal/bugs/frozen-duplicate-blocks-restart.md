@@ -5,7 +5,7 @@
 - **Expected:** The rack process restarts, as it does without the freeze.
 - **Got:** The command exits 2 after `--settle-timeout` with "pending announcements in rack 2", and restarts nothing. So does a second run. The message does not name the freeze. An emulated VM does not block it.
 - **Runs:** 2 of 2 fail. `--control` passes.
-- **Cause:** The rack's switches do not advertise the frozen address, so the announcement stays pending. `countUnservedVMs` (internal/rack) does not count it as refused, and `isLasting` (internal/operator/restart.go) does not accept `announcements_pending`.
+- **Cause:** The rack's switches do not advertise the frozen address, so the announcement stays pending. `countUnservedVMs` (internal/rack) does not count it as refused, and `isLasting` (internal/ops/operator/restart.go) does not accept `announcements_pending`.
 - **0e3c786:** It has the bug (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/frozen_duplicate_blocks_restart.py` shows it.

@@ -7,7 +7,7 @@ Found by an independent tester (a model).
 - **Expected:** Hosts behind both switches reach the VM.
 - **Got:** Hosts behind B do not within 20 s. `bridge fdb` on B has `dst A`, although `zebra` has the rack's Ethernet segment.
 - **Runs:** 3 of 3 fail with FRR 8.4.4. `--control`, without the stay at A, passes.
-- **Cause:** It is outside the gateway, whose routes are correct. `zebra` leaves the VXLAN device's forwarding entry when a MAC becomes local. Later the entry is not replaced by one of the other kind, `dst` or `nhid`, probably because Linux refuses that. The routes of `exportAddress` (`internal/gateway/export.go`) have an ESI, so they need `nhid`.
+- **Cause:** It is outside the gateway, whose routes are correct. `zebra` leaves the VXLAN device's forwarding entry when a MAC becomes local. Later the entry is not replaced by one of the other kind, `dst` or `nhid`, probably because Linux refuses that. The routes of `exportAddress` (`internal/interop/gateway/export.go`) have an ESI, so they need `nhid`.
 - **0e3c786:** fails too.
 
 ## Not fixed

@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. **Control** (the volume is not filled): durable, 11 files.
 
-**Cause:** each retry of `openForCommits` (internal/store/store.go:376) calls `pebble.Open`, which creates a new sstable to flush the log. The write fails, and from then on `failStopFS.Remove` (internal/store/failstop.go:117) discards every deletion. Pebble deletes obsolete files only after a successful open, which needs new inodes.
+**Cause:** each retry of `openForCommits` (internal/sys/store/store.go:376) calls `pebble.Open`, which creates a new sstable to flush the log. The write fails, and from then on `failStopFS.Remove` (internal/sys/store/failstop.go:117) discards every deletion. Pebble deletes obsolete files only after a successful open, which needs new inodes.
 
 **Fix:** after a failed open, delete the files that it created and that no installed manifest names. Or test for free space with one temporary file before each retry.
 

@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. **Control** (one IPv4 address): passes, 2 of 2.
 
-**Cause:** internal/replica/server_retention.go:198 deletes the binding, so `NoteBinding` (internal/gateway/gateway.go:101) queues a rescan. Line 199 then deletes the empty table. internal/gateway/export.go:263-264 calls `CountLive` on the nil result of `GetTable`.
+**Cause:** internal/replication/replica/server_retention.go:198 deletes the binding, so `NoteBinding` (internal/interop/gateway/gateway.go:101) queues a rescan. Line 199 then deletes the empty table. internal/interop/gateway/export.go:263-264 calls `CountLive` on the nil result of `GetTable`.
 
 **Fix:** return from `rescanSegment` if the table is nil.
 

@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. Control (sequence 100): 0 of 2.
 
-**Cause:** `IsCollectable` needs the number below the floor (internal/fabric/records.go:59). docs/protocol.md states that rule, but docs/hosts.md permits such numbers without a warning.
+**Cause:** `IsCollectable` needs the number below the floor (internal/core/fabric/records.go:59). docs/protocol.md states that rule, but docs/hosts.md permits such numbers without a warning.
 
 **Fix:** refuse a `sequence` far above the Unix time in nanoseconds (`sequenceHeadroom`, internal/rack/vms.go).
 

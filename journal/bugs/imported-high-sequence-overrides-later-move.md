@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/connectors/imported_high_se
 - **Expected:** the address stays in rack 2 after the heal.
 - **Got:** the VTEP's record replaces it, until rack 2 reclaims it.
 - **Runs:** 2 of 2 fail. `--control`, with the sequence 5, passes.
-- **Cause, from the code:** the import (internal/gateway/import.go) still adds 1 with `getNextSequence`, but `claimAddress` (internal/edge/learning/learn.go) keeps the number.
+- **Cause, from the code:** the import (internal/interop/gateway/import.go) still adds 1 with `getNextSequence`, but `claimAddress` (internal/edge/learning/learn.go) keeps the number.
 - **Earlier builds, 1 run each:** 0e3c786 and 9e7446b pass, so this is a regression of [that fix](reused-high-sequence-misorders-moves.md).
 
 **Fixed** by undoing [the change that caused it](reused-high-sequence-misorders-moves.md). Test: the script.

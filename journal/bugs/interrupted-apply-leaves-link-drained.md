@@ -6,7 +6,7 @@
 - **Got:** The apply exits 0 and `config diff` prints "No change", but the link stays drained. The rack has one active link, and `deploy ready --settled` fails until `undrain`.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. The first apply runs to its end.
-- **Cause:** internal/operator/apply.go, `drainLink`, makes a saved operator's drain, and does not undo it after an error.
+- **Cause:** internal/ops/operator/apply.go, `drainLink`, makes a saved operator's drain, and does not undo it after an error.
 - **Suggested fix:** Undo it if the removal does not follow, as `restart` does.
 - **Same mistake:** Any failure between `drainLink` and `finishNode`.
 

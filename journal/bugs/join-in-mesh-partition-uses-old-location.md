@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. Control (the same loss without the partition): 0 of 3.
 
-**Cause:** `findUncovered` (internal/replica/client.go:168) lets reflector-1's answer cover reflector-2, because `Readiness.Unreached` describes the last round, which preceded the partition. The switch knows better: `Status.Component` has made both feeds active.
+**Cause:** `findUncovered` (internal/replication/replica/client.go:168) lets reflector-1's answer cover reflector-2, because `Readiness.Unreached` describes the last round, which preceded the partition. The switch knows better: `Status.Component` has made both feeds active.
 
 **Fix:** require an answer from each active feed, or count a connected reflector as covered only if it is in the answering reflector's component.
 

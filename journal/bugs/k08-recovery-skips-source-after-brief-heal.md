@@ -29,13 +29,13 @@ A first start looks the same, and must not need every reflector. It is told apar
 The saved scenario `empty-import-compared-with-recovering-reflector` has `late_moves`: all six reflectors lose their tables, and five never reach the sixth. Narrowing the wait from
 an answer in the round to any flush did not help it. `test/bugs/EXPECTED_FAILURES.tsv` lists it.
 
-`internal/sim/testdata/large/joins-wait-for-dead-reflector.yaml`, which 0e3c786 passes, has 377 late moves for the same reason. No reflector in its reach has a table, so that wait cannot be narrowed.
+`internal/lab/sim/testdata/large/joins-wait-for-dead-reflector.yaml`, which 0e3c786 passes, has 377 late moves for the same reason. No reflector in its reach has a table, so that wait cannot be narrowed.
 
 **Not repaired.** A reflector with an intact or an old disk still skips the far side, as it must when that side is dead. So does one whose racks and switches have all restarted with it, which looks like a first start.
 
 **Tests.** The script, `TestReflectorThatLostItsTableSkipsNoReflector`, `TestFirstStartSkipsAnAbsentReflectorAndRecordsItsRecovery`.
 
-**A second attempt.** A starting reflector skips nobody until some reflector hears a switch. `heal-of-1-ms-before-every-switch-is-skipped.yaml` went from 30 of 30 wrong timing streams to 0 of 10, and `internal/sim` passed.
+**A second attempt.** A starting reflector skips nobody until some reflector hears a switch. `heal-of-1-ms-before-every-switch-is-skipped.yaml` went from 30 of 30 wrong timing streams to 0 of 10, and `internal/lab/sim` passed.
 It was not kept. One switch in reach ends that wait, and the wrong answer is then the same. Reflectors with intact disks would also wait without bound for a fabric's only switch, and answer no operator's query meanwhile.
 `TestJointStartFetchesEachTenantSegmentFromOneSwitch` failed with it. The other two open scenarios skip reflectors beside an intact table, and only never skipping one would repair them.
 

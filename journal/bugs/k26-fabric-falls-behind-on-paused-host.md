@@ -36,7 +36,7 @@ The full-size run had 7 false detections per switch and second. That is between 
 
 ## Attempts
 
-Each changed `StallDetector.Measure` in `internal/bfd`, and ran once with 400 switches, 6 CPUs and pauses of up to 200 ms. None was kept.
+Each changed `StallDetector.Measure` in `internal/link/bfd`, and ran once with 400 switches, 6 CPUs and pauses of up to 200 ms. None was kept.
 
 | change | false detections | cores during | result |
 |---|---|---|---|

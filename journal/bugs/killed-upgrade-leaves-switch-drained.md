@@ -6,7 +6,7 @@
 - **Got:** It warns of "an earlier drain", and exits 1. leaf-1 stays drained, its sibling is skipped for the last active link, and every rack process is held back. `evpn undrain` and a third run repair it.
 - **Runs:** 3 of 3. 0e3c786 has no temporary drains.
 - **Control:** passes 2 of 2. Every node starts with the new binary.
-- **Cause:** `requestDrain` (internal/operator/drain.go) omits `temporary` for an old node, so the drain looks like an operator's, also after that node's upgrade.
+- **Cause:** `requestDrain` (internal/ops/operator/drain.go) omits `temporary` for an old node, so the drain looks like an operator's, also after that node's upgrade.
 
 ## Fix
 

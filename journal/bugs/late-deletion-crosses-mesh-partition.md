@@ -14,7 +14,7 @@ A new VM with that MAC and sequence 1 becomes `durable` on the other side. The f
 **Runs:** 3 of 3 exit 1. The control heals the partition before the link returns, and exits 0 (2 of 2).
 
 **Cause:** the cut-off reflector has no later claim, so it merges the deletion with a new withdrawal time. Across the mesh that tombstone is neither a route nor collectable,
-so neither `receiveAddresses` (internal/replica/server_merge.go) nor `admitAddress` (internal/replica/floor.go) applies `isEarlierWithdrawal`. It wins by its sequence, although its claim time is below the floor and below the later claim.
+so neither `receiveAddresses` (internal/replication/replica/server_merge.go) nor `admitAddress` (internal/replication/replica/floor.go) applies `isEarlierWithdrawal`. It wins by its sequence, although its claim time is below the floor and below the later claim.
 
 **0e3c786:** has it (1 run).
 

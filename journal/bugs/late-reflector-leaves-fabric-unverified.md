@@ -13,7 +13,7 @@ No reflector is absent afterwards, and no disk is lost. Then both reflectors res
 
 **Runs:** 3 of 3 exit 1. The control starts both reflectors together, and exits 0 (2 of 2).
 
-**Cause:** `startNewHistory` (internal/replica/server_retention.go) waits until every reflector is flushed. By then the table has records whose claim time, the rack's start, precedes each reflector's start.
+**Cause:** `startNewHistory` (internal/replication/replica/server_retention.go) waits until every reflector is flushed. By then the table has records whose claim time, the rack's start, precedes each reflector's start.
 `hasEarlierRecord` is set, so the table is never verified. The fix of `absent-switch-stops-collection-in-new-fabric` therefore depends on the order of the starts.
 The wait after the restart is that of `dead_switch_blocks_intact_reflector`: `MayHaveMissedCollection` for an intact table that was never verified. Here it needs no dead reflector.
 

@@ -6,7 +6,7 @@
 - **Got:** The old owner in rack 2, `8 of 8 nodes asked agree`, and exit 0. The other reflector and its switches have the new owner in rack 3.
 - **Runs:** 4 of 4. 0e3c786 has it too.
 - **Control:** passes 2 of 2, without the partition.
-- **Cause:** `Locate` (internal/operator/locate.go) resolves the IP on one reflector. `askHolders` then compares only the record of that MAC, and never the binding.
+- **Cause:** `Locate` (internal/ops/operator/locate.go) resolves the IP on one reflector. `askHolders` then compares only the record of that MAC, and never the binding.
 
 Found by an independent tester (a model). `test/bugs/operator/locate_ignores_binding_disagreement.py` shows it.
 

@@ -6,7 +6,7 @@
 - **Got:** Exit 0, "4 of 4 nodes asked agree". The script uses `import: all`; the default gave the same result once. `show mac MAC` shows the disagreement.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. Another VM stays in the old rack.
-- **Cause:** internal/operator/locate.go:91 to 95 asks only the switches of racks that have a live address now.
+- **Cause:** internal/ops/operator/locate.go:91 to 95 asks only the switches of racks that have a live address now.
 - **Suggested fix:** Always ask the switches of the recent racks, and with `--all` every switch. Ignore those without a table of the tenant segment.
 - **Same mistake:** With `import: all`, other switches are never asked.
 

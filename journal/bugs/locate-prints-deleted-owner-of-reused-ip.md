@@ -6,7 +6,7 @@
 - **Got:** The deleted VM as `withdrawn`, and `0 of 6 nodes asked agree`. The current nodes are listed as disagreeing. The exit code, 1, is right.
 - **Runs:** 3 of 3. 0e3c786 prints the deleted VM too, but does not list the current nodes.
 - **Control:** passes 2 of 2, without the partition.
-- **Cause:** `findNewerOwner` (internal/operator/locate_owner.go) compares only bindings. A VM's first IP is in its address record, so it finds none and keeps the source's owner.
+- **Cause:** `findNewerOwner` (internal/ops/operator/locate_owner.go) compares only bindings. A VM's first IP is in its address record, so it finds none and keeps the source's owner.
 - **Proposed fix:** without a binding, compare the newest record of each owner, and prefer a live one.
 
 ## Fix

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/operator/locate_prints_ip_r
 - **Expected:** `locate 10.1.0.2` prints no rack, or names the stale nodes.
 - **Got:** it prints `(IP 10.1.0.3, VNI 100) is in rack 2`. The three current nodes are listed as `DISAGREES ... has no record`, and the four stale ones agree. The exit status is 1.
 - **Runs:** 3 of 3. **Control** (no partition): passes. 0e3c786 fails.
-- **Cause, from the code:** the [earlier fix](locate-prints-former-owner-of-released-ip.md) covers only the fallback in `Locate` (internal/operator/locate.go). Here the source itself is stale. `locateRecord` finds the newer version, and does not check that it still has the IP.
+- **Cause, from the code:** the [earlier fix](locate-prints-former-owner-of-released-ip.md) covers only the fallback in `Locate` (internal/ops/operator/locate.go). Here the source itself is stale. `locateRecord` finds the newer version, and does not check that it still has the IP.
 
 ## Fix
 

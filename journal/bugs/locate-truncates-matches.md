@@ -6,7 +6,7 @@
 - **Got:** 16 of 20 VMs, no note, and exit 0. The limit is not documented.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. Ten tenant segments.
-- **Cause:** internal/operator/locate.go:16 and 36.
+- **Cause:** internal/ops/operator/locate.go:16 and 36.
 - **Suggested fix:** Request one more record, and ask for `--vni` if it exists.
 - **Same mistake:** By the code, tombstones count towards the 16 in `findLiveRecord`, which `forget` and `trace` use.
 

@@ -6,7 +6,7 @@
 - **Got:** Both say `not found on rr-1` and exit 1, also with `--all`, although the other reflector and all four switches have the VM.
 - **Runs:** 3 of 3. 0e3c786 has it too.
 - **Control:** passes 2 of 2, without the partition.
-- **Cause:** Neither reflector has a majority, so `SelectSource` (internal/operator/source.go) takes the first with the most addresses, although that hears no switch. `findRecords` (internal/operator/locate.go) asks no other node.
+- **Cause:** Neither reflector has a majority, so `SelectSource` (internal/ops/operator/source.go) takes the first with the most addresses, although that hears no switch. `findRecords` (internal/ops/operator/locate.go) asks no other node.
 - **Same mistake:** If the new VM reuses the deleted one's IP, `trace` takes the old MAC and reports `DROP unknown_address`. `forget` uses the same lookup (not run).
 - **Proposed fix:** ask every serving reflector before "not found". Without a majority, prefer the reflector that hears the most switches.
 

@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. Control (20 s): 0 of 1.
 
-**Cause:** `RunTimers` (internal/peering/peering.go) runs the BGP hold timer of 90 s during a suspension too.
+**Cause:** `RunTimers` (internal/link/peering/peering.go) runs the BGP hold timer of 90 s during a suspension too.
 
 **Fix:** restart the hold timer whenever `testTransport` succeeds, and after a stall of the process itself.
 

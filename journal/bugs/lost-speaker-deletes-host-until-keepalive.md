@@ -6,7 +6,7 @@
 - **Got:** the host is unknown for all 10 s observed; 28 s in a longer run. It lasts until the speaker's next message, so up to 30 s, or about 1 s with `timers 1 3`.
 - **Runs:** 3 of 3 after the first fixes of the gateway. **Control** (no lost session): passes, 2 of 2.
 - **Released build (0e3c786):** the host is unknown for 1 s, which the script accepts (2 of 2). The duration is a regression.
-- **Cause (from the code):** `hasEveryRoute` (internal/gateway/evidence.go) considers only the VTEPs of the old rack, so reflector-1 writes a tombstone. At reflector-2, `isConfirmed` then rejects the live path to 921, because it is older than the tombstone.
+- **Cause (from the code):** `hasEveryRoute` (internal/interop/gateway/evidence.go) considers only the VTEPs of the old rack, so reflector-1 writes a tombstone. At reflector-2, `isConfirmed` then rejects the live path to 921, because it is older than the tombstone.
 
 ## Fix
 

@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. **Control** (well-formed values): passes, 2 of 2.
 
-**Cause:** attribute 23 is listed as known (internal/bgp/attributes.go:70), but `parseValue` (internal/bgp/update.go:130-165) has no case for it. Attribute 25 is passed on as unknown. The reset is FRR's own reaction.
+**Cause:** attribute 23 is listed as known (internal/codec/bgp/attributes.go:70), but `parseValue` (internal/codec/bgp/update.go:130-165) has no case for it. Attribute 25 is passed on as unknown. The reset is FRR's own reaction.
 
 **Fix:** validate the TLV and sub-TLV lengths of 23, and require a positive multiple of 20 bytes for 25.
 

@@ -6,7 +6,7 @@
 - **Got:** 4 resets in 6 s, and all but one of about 1,060 datagrams to FRR's host are lost. In one run on each build, FRR also reset for PMSI tunnel type 255, and for a Tunnel Encapsulation attribute with two TLVs of consistent lengths (`00080003080100000800020100`). FRR is stricter than the RFCs here, and X1 promises to reflect unknown attributes.
 - **Runs:** 3 of 3 after the first fixes of the gateway. **Control** (a well-formed TLV): passes, 2 of 2.
 - **Released build (0e3c786):** fails too, 2 of 2.
-- **Cause (from the code):** `parseValue` (internal/bgp/update.go) now validates attributes 23, 25 and 128, but not 40.
+- **Cause (from the code):** `parseValue` (internal/codec/bgp/update.go) now validates attributes 23, 25 and 128, but not 40.
 
 ## Fix
 

@@ -6,7 +6,7 @@
 - **Got:** No series for `sockets` (such as `send_errors`), `tls` (`handshakes`, `failures`) and a reflector's `standard` (such as `malformed_updates`).
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. Only the group `counters` is compared.
-- **Cause:** internal/web/metrics.go, `addStatus`, descends only into `counters` and `drops`, and exports only the overflows of `Sockets`.
+- **Cause:** internal/ops/web/metrics.go, `addStatus`, descends only into `counters` and `drops`, and exports only the overflows of `Sockets`.
 - **Suggested fix:** Flatten every nested group of the status.
 - **Same mistake:** Any other nested group.
 

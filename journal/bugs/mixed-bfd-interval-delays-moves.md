@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. Control (2s on every node): 0 of 2; each move takes 10 ms.
 
-**Cause:** BFD negotiates the larger interval, but the lease uses the local one (internal/peering/peering.go:61). After 7 local intervals without a packet, the switch counts as cut off until the next exchange.
+**Cause:** BFD negotiates the larger interval, but the lease uses the local one (internal/link/peering/peering.go:61). After 7 local intervals without a packet, the switch counts as cut off until the next exchange.
 
 **Fix:** derive the lease from the negotiated interval.
 

@@ -10,7 +10,7 @@ Found by random simulation (`dense` seed 34000305), as `lost_addresses`.
 
 ## Fix, in part
 
-A reflector that has flushed no switch starts no new history, because its empty table is no evidence. Test: `internal/sim/testdata/new-history-without-any-switch.yaml`, the shrunk seed.
+A reflector that has flushed no switch starts no new history, because its empty table is no evidence. Test: `internal/lab/sim/testdata/new-history-without-any-switch.yaml`, the shrunk seed.
 
 Open if it has flushed a restarted switch: `journal/open/new-history-hides-copy-of-detached-rack.yaml`, the whole seed, is wrong in 30 of 30 timing streams before and after.
 `dense` seed 36000045 looks the same, and a switch then sweeps such an address. It was not shrunk.

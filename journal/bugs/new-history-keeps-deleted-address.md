@@ -14,7 +14,7 @@ Another switch loses its reflectors. The VM is detached, its tombstone is collec
 **Runs:** 3 of 3 exit 1. The control runs the absent switch once, and exits 0 (2 of 2). 6e51565 has it too (1 run).
 
 **Cause:** during a new history `getHistoryLostAt` (internal/reflector/recovery.go) reports `servingSince`, although the reflectors verify and collect.
-`postponeSweep` (internal/replica/client_staging.go) takes every lacking record with an earlier claim time for a lost one, also a route that these same reflectors have acknowledged.
+`postponeSweep` (internal/replication/replica/client_staging.go) takes every lacking record with an earlier claim time for a lost one, also a route that these same reflectors have acknowledged.
 [The earlier fix](absent-switch-stops-collection-in-new-fabric.md) notes that earlier records are not swept. The known issues do not list it, and a first start has lost no record.
 
 **0e3c786:** does not have it, because it does not collect in this state. The script exits 2 there (1 run).

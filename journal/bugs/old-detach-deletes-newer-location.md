@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. Control (`sequence` 3): 3 of 3 pass.
 
-**Cause:** `DeleteVM` (internal/rack/vms.go:316) announces the deletion with its number + 1, and a tombstone wins a tie (internal/fabric/records.go, `Supersedes`). docs/hosts.md asks only for a number "above that of the VM's previous location". `vm prepare` avoids this by adding 2 (internal/cli/operatorcmd/vm_migration.go:83); the API does not.
+**Cause:** `DeleteVM` (internal/rack/vms.go:316) announces the deletion with its number + 1, and a tombstone wins a tie (internal/core/fabric/records.go, `Supersedes`). docs/hosts.md asks only for a number "above that of the VM's previous location". `vm prepare` avoids this by adding 2 (internal/cli/operatorcmd/vm_migration.go:83); the API does not.
 
 **Fix:** a deletion keeps its number, and its verdict carries a deleted flag.
 

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/known/old_timeout_withdraws
 - **Expected:** the switches' copies restore the address.
 - **Got:** the copy becomes a tombstone. Switch 3 lacks the address until the VM's own switch reconnects, 3 s later in the script.
 - **Runs:** 3 of 3 fail. `--control`, which keeps the disk, passes (1 run).
-- **Cause:** `hasTimedOut` (internal/replica/server_timeouts.go) assumes that the merged tables of all reflectors have each acknowledged stay. A reflector with an empty disk counts as merged.
+- **Cause:** `hasTimedOut` (internal/replication/replica/server_timeouts.go) assumes that the merged tables of all reflectors have each acknowledged stay. A reflector with an empty disk counts as merged.
 - **0e3c786:** passes, so this is a regression. 9e7446b has it too.
 
 ## Fix

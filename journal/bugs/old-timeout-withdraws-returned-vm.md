@@ -8,8 +8,8 @@ Found by an independent tester (a model). `test/bugs/known/old_timeout_withdraws
 - **Expected:** the address stays.
 - **Got:** reflector 2 withdraws the new sequence, and switch 3 lacks the address for about 60 ms, until the rack answers. If the rack's switch has lost its reflectors meanwhile, it lacks it until that switch reconnects (1 run, 10 s).
 - **Runs:** 3 of 3 fail. So does a heal of the mesh and the switches at once (1 run). `--control`, without the restart, passes 2 of 2.
-- **Cause:** `hasTimedOut` (internal/replica/server_timeouts.go) assumes that a VM which returns after a timeout has a claim time after it. The default sequence of a managed VM dates its attach, however long its rack then has no link.
-  `receiveAddresses` (internal/replica/server_merge.go) therefore turns the switch's copy into a tombstone. Unlike in [the known remainder](timeout-misses-number-on-absent-switch.md), the timeout is not delayed.
+- **Cause:** `hasTimedOut` (internal/replication/replica/server_timeouts.go) assumes that a VM which returns after a timeout has a claim time after it. The default sequence of a managed VM dates its attach, however long its rack then has no link.
+  `receiveAddresses` (internal/replication/replica/server_merge.go) therefore turns the switch's copy into a tombstone. Unlike in [the known remainder](timeout-misses-number-on-absent-switch.md), the timeout is not delayed.
 - **0e3c786:** passes, as does 31b64c7, so this is a regression.
 
 ## Fix

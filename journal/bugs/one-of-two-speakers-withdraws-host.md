@@ -6,7 +6,7 @@
 - **Got:** the host is unknown for all 10 s observed; 24 s in a longer run. It lasts until the speaker's next message, so up to 30 s, or about 1 s with `timers 1 3`.
 - **Runs:** 3 of 3 after the first fixes of the gateway. **Control** (no lost session): passes, 2 of 2.
 - **Released build (0e3c786):** fails too, 2 of 2: the host alternates between live and withdrawn every second.
-- **Cause (from the code):** `getSession` (internal/gateway/vteps.go) reports a missing speaker as `SourceSynchronizing`. `hasEveryRoute` (evidence.go) accepts that state if `a.vtep == sender`, but the sender is a VTEP and not the missing speaker.
+- **Cause (from the code):** `getSession` (internal/interop/gateway/vteps.go) reports a missing speaker as `SourceSynchronizing`. `hasEveryRoute` (evidence.go) accepts that state if `a.vtep == sender`, but the sender is a VTEP and not the missing speaker.
 
 ## Fix
 

@@ -8,9 +8,9 @@ Found by an independent tester (a model). `test/bugs/known/one_way_udp_blocks_re
 - **Got:** reflector 1 and switch 3 do not serve in the 90 s and 45 s observed. Reflector 2 reports `source_awaited` for switch 4, whose session it lists as `synchronized` with BFD in `init`. Every node settles 0.5 s after the filter is removed.
 - **Second trigger:** the datagrams from reflector 2 are dropped, and one switch and then reflector 1 restart. Reflector 1 does not serve, and no new VM becomes `durable` (9 of 9 runs, up to 100 s observed).
 - **Runs:** 3 of 3 fail. `--control`, which drops both directions, passes 2 of 2.
-- **Cause:** a new session works for 300 ms without BFD, and the switch answers a marker in that time. It then suspends the session, and `Feed.Flush` (internal/replica/client_copies.go) answers no further one.
-  The reflector never suspends it, because the switch's BFD Down packets renew `heardAt` in `Peering.ReceiveBFD` (internal/peering/peering.go).
-  `Tracker.GetProgress` (internal/readiness/absence.go) returns `Delivered` for any session that was flushed once, so the exclusion timer does not run.
+- **Cause:** a new session works for 300 ms without BFD, and the switch answers a marker in that time. It then suspends the session, and `Feed.Flush` (internal/replication/replica/client_copies.go) answers no further one.
+  The reflector never suspends it, because the switch's BFD Down packets renew `heardAt` in `Peering.ReceiveBFD` (internal/link/peering/peering.go).
+  `Tracker.GetProgress` (internal/replication/readiness/absence.go) returns `Delivered` for any session that was flushed once, so the exclusion timer does not run.
   For the same reason, reflector 1 never excludes reflector 2, which has answered its direct marker but not that of its round.
 - **0e3c786:** has it for the reflector (1 run of each trigger). Its switch 3 serves.
 

@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. **Control** (no flood): 40 of 40 errors, and every transfer completes.
 
-**Cause:** internal/mtu/mtu.go:58 hashes all senders of all tenant segments into 64 token buckets. 512 MACs cover all of them. Without VRRP MACs, one sender still starves 1 in 64 others.
+**Cause:** internal/link/mtu/mtu.go:58 hashes all senders of all tenant segments into 64 token buckets. 512 MACs cover all of them. Without VRRP MACs, one sender still starves 1 in 64 others.
 
 **Fix:** keep the bucket in the rack's `attachedPort`, and on a switch per tenant segment.
 

@@ -6,7 +6,7 @@
 - **Got:** The rack is `degraded`, with `leaf-3 up`. `evpn_racks{state="down"}` no longer counts it, so the alert for a rack that is down ends.
 - **Runs:** 4 of 4. 0e3c786 has it too.
 - **Control:** passes 2 of 2, without the edit.
-- **Cause:** `getLinkState` (internal/web/racks.go) returns `up` for any switch that answers without a reason for that rack. It ignores the `down` of `listConfiguredLinks`. From the code, a new rack that is not applied yet is shown as `up` too.
+- **Cause:** `getLinkState` (internal/ops/web/racks.go) returns `up` for any switch that answers without a reason for that rack. It ignores the `down` of `listConfiguredLinks`. From the code, a new rack that is not applied yet is shown as `up` too.
 
 Found by an independent tester (a model). `test/bugs/operator/page_shows_missing_link_as_up.py` shows it.
 

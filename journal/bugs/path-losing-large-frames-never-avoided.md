@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. **Control** (the path drops every size): at least 96% arrive, 3 of 3. Random loss of 30% on the tunnel is avoided too.
 
-**Cause:** internal/steering/monitor.go:99. The frame's request is lost, the small `EchoRequest` or `LinkProbe` is answered, and the path is `Healthy` at once. Every acknowledgement then shows a loss, so `losses` is all ones. "Consecutive losses count once" reduces that to one loss, and the path never becomes `Lossy`.
+**Cause:** internal/link/steering/monitor.go:99. The frame's request is lost, the small `EchoRequest` or `LinkProbe` is answered, and the path is `Healthy` at once. Every acknowledgement then shows a loss, so `losses` is all ones. "Consecutive losses count once" reduces that to one loss, and the path never becomes `Lossy`.
 
 **Fix:** count two losses separately if a request that was sent between them was acknowledged. Pad a probe to the size of the lost frame.
 

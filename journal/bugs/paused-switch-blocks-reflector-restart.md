@@ -6,7 +6,7 @@
 - **Got:** After `--settle-timeout`, rr-2 is skipped too: "10.0.0.1 has no other reflector to use". In an upgrade, that also holds back every rack process. No traffic is affected.
 - **Runs:** 3 of 3. 0e3c786 has it too.
 - **Control:** passes 2 of 2. The switch gets SIGKILL.
-- **Cause:** The session outlasts the pause, so the reflector still lists it as an active feed. `waitForFeeds` (internal/operator/drain.go) waits for each such peer, also one that the survey has found silent.
+- **Cause:** The session outlasts the pause, so the reflector still lists it as an active feed. `waitForFeeds` (internal/ops/operator/drain.go) waits for each such peer, also one that the survey has found silent.
 
 ## Fix
 

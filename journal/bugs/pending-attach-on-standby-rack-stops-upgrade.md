@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/operator/pending_attach_on_
 - **Expected:** racks-1 is restarted or skipped, and racks-2 is upgraded.
 - **Got:** exit status 2 at the settle timeout. racks-2 is not upgraded.
 - **Runs:** 2 of 2 fail. `--control`, which attaches the VM before the partition, passes.
-- **Cause, from the code:** `omitBlockedAnnouncements` (internal/operator/restart_announcements.go) cannot distinguish an attach from [a deletion](upgrade-of-standby-rack-forgets-deletion.md). The timeout is no `ErrRefused`, so the command stops instead of skipping the process.
+- **Cause, from the code:** `omitBlockedAnnouncements` (internal/ops/operator/restart_announcements.go) cannot distinguish an attach from [a deletion](upgrade-of-standby-rack-forgets-deletion.md). The timeout is no `ErrRefused`, so the command stops instead of skipping the process.
 - **Earlier builds, 1 run each:** 9b0f4c1 passes, so this is a regression of e5e61900. The command of 0e3c786 exits 2 too.
 
 ## Fix

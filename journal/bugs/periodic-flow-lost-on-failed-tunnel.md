@@ -14,7 +14,7 @@
 
 **Fix:** keep a tunnel failed until it answers. Stop watching it when idle; `RetestTunnels` already tests it at the next frame.
 
-**Same mistake, not run:** a search, with its relay and `avoidedUntil`, expires after 2 s (search.go, `getOrCreateSearch`). So does `lossyUntil` (internal/steering/monitor.go).
+**Same mistake, not run:** a search, with its relay and `avoidedUntil`, expires after 2 s (search.go, `getOrCreateSearch`). So does `lossyUntil` (internal/link/steering/monitor.go).
 
 ## Fix
 

@@ -6,7 +6,7 @@
 - **Got:** The reflectors refuse all five old switches at once, although none was down or left out. Those miss every later move: a guest that migrates between two old rack processes is unreachable from a third rack. `restart --all` fails at the next switch after `--settle-timeout` ("no reflector is synchronized"), so the outage lasts until the operator runs it again.
 - **Runs:** 3 of 3. It needs both releases, so 0e3c786 alone does not have it.
 - **Control:** passes 2 of 2. The rack process does not crash.
-- **Cause:** Only the command orders the upgrade (`checkUpgradeOrder`, internal/operator/upgrade.go). An upgraded switch takes a revision as soon as one of its reflectors is upgraded (`AreAllOutdated`, internal/edge/feeds/feed.go), and `closeIfUndecodable` then ends the session of each old switch that imports the tenant segment. The running command reads `outdatedRouters` only once, in `PlanRestart`, so `isForcedFor` is false for them.
+- **Cause:** Only the command orders the upgrade (`checkUpgradeOrder`, internal/ops/operator/upgrade.go). An upgraded switch takes a revision as soon as one of its reflectors is upgraded (`AreAllOutdated`, internal/edge/feeds/feed.go), and `closeIfUndecodable` then ends the session of each old switch that imports the tenant segment. The running command reads `outdatedRouters` only once, in `PlanRestart`, so `isForcedFor` is false for them.
 - **Same mistake:** A reboot of a rack's machine, or a rack process that is added, between step 2 and the last switch (not run).
 
 ## Fix

@@ -5,7 +5,7 @@
 - **Expected:** The VM stays in rack 2.
 - **Got:** Rack 1 takes the address, and the VM in rack 2 stays `superseded`. Without the restart of rack 2, the address alternates as a duplicate (1 run).
 - **Runs:** 3 of 3 fail. `--control`, which keeps the runtime directory, passes.
-- **Cause:** The VM files are in `ADMIN_SOCKET.vms`, and `getAdminPath` (internal/deploy/nodes.go) puts that on the tmpfs `/run`. `RuntimeDirectoryPreserve` covers only a restart of the unit. The unit's `StateDirectory` is unused.
+- **Cause:** The VM files are in `ADMIN_SOCKET.vms`, and `getAdminPath` (internal/ops/deploy/nodes.go) puts that on the tmpfs `/run`. `RuntimeDirectoryPreserve` covers only a restart of the unit. The unit's `StateDirectory` is unused.
 - **0e3c786:** has it (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/reboot_revives_migrated_inventory_vm.py` shows it.

@@ -6,7 +6,7 @@
 - **Got:** switch-1 has no next hop for the Ethernet segment in 20 of 20 samples, until the per-ES routes arrive.
 - **Runs:** 3 of 3 after the first fixes of the gateway. **Control** (no partition): passes, 2 of 2.
 - **Released build (0e3c786):** passes, 2 of 2. This is a regression.
-- **Cause (from the code):** `hasReturned` (internal/gateway/vteps.go) uses this reflector's reachability, which lacks the other side of the partition. `importAttachment` then writes `LinkDown` from an incomplete table, and the switches take that newer record.
+- **Cause (from the code):** `hasReturned` (internal/interop/gateway/vteps.go) uses this reflector's reachability, which lacks the other side of the partition. `importAttachment` then writes `LinkDown` from an incomplete table, and the switches take that newer record.
 
 ## Fix
 

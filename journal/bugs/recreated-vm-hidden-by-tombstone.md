@@ -13,7 +13,7 @@ A new VM with the same MAC is attached with sequence 1, and becomes `durable`. T
 
 **Runs:** 4 of 4. The control uses sequence 6, and exits 0 (2 of 2). It did not show in one run each with a partition instead of the pause, or with only the random collection delay of 60,000 addresses.
 
-**Cause:** the switch reads the new floor and the route from every feed before `CollectTombstones` (internal/edge/tenants/retention.go) runs. `receiveChanges` (internal/replica/client_feeds.go) discards the route,
+**Cause:** the switch reads the new floor and the route from every feed before `CollectTombstones` (internal/edge/tenants/retention.go) runs. `receiveChanges` (internal/replication/replica/client_feeds.go) discards the route,
 which loses to a tombstone that is already collectable. The collection then deletes that too. The switch is not behind, so it stages no copy.
 The fix of `restored-vm-hidden-by-tombstone` changed only the rack's revision, which does not help a lower number.
 
@@ -21,7 +21,7 @@ The fix of `restored-vm-hidden-by-tombstone` changed only the rack's revision, w
 
 ## Fix
 
-A switch or reflector remembers each tombstone to which a later claim has lost (`internal/replica/hidden.go`). Once the floor has passed it, it collects that tenant segment and compares it with the sender's.
+A switch or reflector remembers each tombstone to which a later claim has lost (`internal/replication/replica/hidden.go`). Once the floor has passed it, it collects that tenant segment and compares it with the sender's.
 Replacing a collectable tombstone on arrival would not do: a batch of changes precedes the floor in its stream.
 
 Tests: `test/bugs/known/recreated_vm_hidden_by_tombstone.py`, `TestSwitchRequestsARecordThatACollectedTombstoneHid`, `TestReflectorRequestsARecordThatACollectedTombstoneHid`.

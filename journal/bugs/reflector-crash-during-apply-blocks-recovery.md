@@ -6,7 +6,7 @@
 - **Got:** rr-1 does not serve after 15 s. Neither does a restarted switch that the change does not concern.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. rr-1 is killed after the apply has ended.
-- **Cause:** The add phase is not saved (internal/daemon/reload.go:95), and reflectors save last (internal/operator/apply.go, `Run`). The restarted reflector rejects the switch with the new link (internal/reflector/peers.go:290), and awaits it without a limit, as in skipped_reflector_blocks_every_recovery.
+- **Cause:** The add phase is not saved (internal/daemon/reload.go:95), and reflectors save last (internal/ops/operator/apply.go, `Run`). The restarted reflector rejects the switch with the new link (internal/reflector/peers.go:290), and awaits it without a limit, as in skipped_reflector_blocks_every_recovery.
 - **Suggested fix:** That find's fix. Also save the add phase's configuration.
 - **Same mistake:** Any apply that stops at a failure, followed later by a reflector restart. By the code, a switch that restarts then also loses a link that it has gained.
 

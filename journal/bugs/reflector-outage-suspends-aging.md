@@ -12,7 +12,7 @@ Found by an independent tester (a model).
 
 **Runs:** 3 of 3 exit 1. The control has the same restart and dead switch with a shorter outage, and exits 0 (2 of 2).
 
-**Cause:** `advanceVerification` (internal/replica/server_retention.go) clears `isContinuous` if the stored `verifiedAt` is older than the retention. `getHistoryLostAt` (internal/reflector/recovery.go) reports that as a lost history,
+**Cause:** `advanceVerification` (internal/replication/replica/server_retention.go) clears `isContinuous` if the stored `verifiedAt` is older than the retention. `getHistoryLostAt` (internal/reflector/recovery.go) reports that as a lost history,
 and `hasLatestNumber` (internal/edge/learning/aging.go) then permits no timeout of an earlier claim. `postponeSweep` already exempts a disk that has outlasted an outage; aging does not.
 
 **Same mistake:** by the code, one reflector that is absent for the retention also stops `verifiedAt`, so a restart of the others has the same effect after its return. Not run.

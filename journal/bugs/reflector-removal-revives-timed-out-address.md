@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/known/reflector_removal_rev
 - **Expected:** the address stays withdrawn.
 - **Got:** it is live again for about 8 s with an `address_timeout` of 6 s.
 - **Runs:** 2 of 2 fail. `--control`, in which reflector 2 keeps running, passes.
-- **Cause, from the code:** `hasTimedOut` (internal/replica/server_timeouts.go) converts no copy after a removal. That is the stated cost of [a fix](removed-reflector-lets-timeout-withdraw-stay.md).
+- **Cause, from the code:** `hasTimedOut` (internal/replication/replica/server_timeouts.go) converts no copy after a removal. That is the stated cost of [a fix](removed-reflector-lets-timeout-withdraw-stay.md).
 - **Earlier builds, 1 run each:** 9b0f4c1 passes, so this is a regression of c8368ea3. 0e3c786 fails too.
 
 **Open.** The address times out again. The bug that the change fixed lost an acknowledged one.

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/known/reflector_restart_kee
 - **Expected:** switch 3 sweeps the address after the heal.
 - **Got:** it keeps the address for the 20 s observed, and reports no reason. By the code, that lasts until the rack is heard, or for an hour.
 - **Runs:** 3 of 3 fail. `--control`, without the restart, passes 2 of 2.
-- **Cause:** `Feed.mergeAddress` (internal/replica/client_feeds.go) lowers `replicatedUntil` for every record after a restart, although both reflectors have it and no second restart follows. `mayBeOnlyCopy` then keeps it.
+- **Cause:** `Feed.mergeAddress` (internal/replication/replica/client_feeds.go) lowers `replicatedUntil` for every record after a restart, although both reflectors have it and no second restart follows. `mayBeOnlyCopy` then keeps it.
 - **0e3c786:** passes, as does 9e7446b, so this is a regression of [that fix](earlier-restart-sweeps-only-copy.md).
 
 ## Fix

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/known/reflector_restart_rev
 - **Expected:** the address stays withdrawn.
 - **Got:** it is live again for 7.5 s with an `address_timeout` of 6 s.
 - **Runs:** 3 of 3 fail. `--control`, without that restart, passes (1 run).
-- **Cause, from the code:** `hasTimedOut` (internal/replica/server_timeouts.go) converts no copy if any reflector has started since the timeout, even with an intact disk.
+- **Cause, from the code:** `hasTimedOut` (internal/replication/replica/server_timeouts.go) converts no copy if any reflector has started since the timeout, even with an intact disk.
 - **Earlier builds, 1 run each:** 0e3c786 and e34e8ac fail too, so this is no regression.
 
 **Open.** A reflector cannot tell an intact disk from an old one. Converting the copy after a restart [lost an acknowledged address](old-timeout-withdraws-only-copy.md), which is worse.

@@ -13,7 +13,7 @@ For the second effect, one of the other reflectors then restarts with its intact
 
 **Runs:** 3 of 3 exit 1. The control gives that reflector one live switch too, and exits 0 (2 of 2). 9aed66d, the parent of 3dfbec5, exits 0 with the trigger (1 run).
 
-**Cause:** `startNewHistory` (internal/replica/server_retention.go) now needs a flushed switch of the reflector's own, and is called only by a reflector with an unheard switch.
+**Cause:** `startNewHistory` (internal/replication/replica/server_retention.go) now needs a flushed switch of the reflector's own, and is called only by a reflector with an unheard switch.
 The one reflector with an unheard switch has flushed none. The others never call it, and wait for `hasMeshHeardSwitches`. So no table is verified, and each restart reports a lost history.
 A switch that another reflector has flushed could count as evidence.
 

@@ -6,7 +6,7 @@
 - **Got:** The command exits 1, and has silently ended the earlier drain. Both triggers show it.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. No second command.
-- **Cause:** internal/operator/maintenance.go:113 undrains at its timeout, whatever the earlier state was.
+- **Cause:** internal/ops/operator/maintenance.go:113 undrains at its timeout, whatever the earlier state was.
 - **Suggested fix:** Undo the drain only if this command has started it.
 - **Same mistake:** `restart` keeps an earlier drain itself, but calls the same function.
 

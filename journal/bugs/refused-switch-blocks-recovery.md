@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. Control (the switch stays down): 0 of 3; reflectors serve after 3.3 s.
 
-**Cause:** the refusal (internal/reflector/peers.go:291) follows the OPEN exchange. internal/edge/feeds/feed.go:119 records a refusal only if the session had not started, and line 178 clears it. So the switch keeps answering contact probes (feeds/events.go:47), and is neither flushed nor silent. Own and forwarded rounds wait for it (internal/readiness/round.go:115, 144).
+**Cause:** the refusal (internal/reflector/peers.go:291) follows the OPEN exchange. internal/edge/feeds/feed.go:119 records a refusal only if the session had not started, and line 178 clears it. So the switch keeps answering contact probes (feeds/events.go:47), and is neither flushed nor silent. Own and forwarded rounds wait for it (internal/replication/readiness/round.go:115, 144).
 
 **Fix:** let the reflector treat a member that it has refused as silent until its Introduction. Or accept the session with only the permitted racks, as for a later Hello.
 

@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. **Control** (a status request after the replacement): 2 of 2 pass.
 
-**Cause:** `enableTLS` (internal/daemon/security.go:24) uses `ReloadInBackground` (internal/pki/credentials.go:106), which returns the settings from before the reload.
+**Cause:** `enableTLS` (internal/daemon/security.go:24) uses `ReloadInBackground` (internal/sys/pki/credentials.go:106), which returns the settings from before the reload.
 
 **Fix:** complete the reload off the event loop before the handshake continues, or verify the peer again after it.
 

@@ -6,7 +6,7 @@
 - **Got:** 5 s later the guest cannot reach its tenant segment, and its state is `durable`. A UDP socket of the host receives 20 of its 20 broadcasts. Repeating `vm attach` succeeds and repairs nothing.
 - **Runs:** 4 of 4.
 - **Control:** The qdisc is unchanged. Passes 3 of 3.
-- **Cause:** `CheckInterface` (internal/tap/redirect.go:136-144) tests only that the interface index exists. `compareRequest` (internal/daemon/vms.go) then treats the attach as a repetition.
+- **Cause:** `CheckInterface` (internal/sys/tap/redirect.go:136-144) tests only that the interface index exists. `compareRequest` (internal/daemon/vms.go) then treats the attach as a repetition.
 - **Suggested fix:** Check both filters in `CheckInterface`, and reinstall a missing one. Fail the VM if that is impossible.
 - **Other places:** By reading: `evpnN` set down, its own filter removed, or an accepting filter added with a lower priority number.
 

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/known/removed_reflector_let
 - **Expected:** the copy of switch 3 restores the address.
 - **Got:** switch 3 loses the address as it reconnects, and lacks it for the remaining 12 s of the script.
 - **Runs:** 3 of 3 fail. `--control`, which leaves reflector 1 in the mesh, passes (1 run).
-- **Cause, from the code:** `hasTimedOut` (internal/replica/server_timeouts.go) assumes that only a start loses a table. A removed reflector is neither awaited nor counted as a start.
+- **Cause, from the code:** `hasTimedOut` (internal/replication/replica/server_timeouts.go) assumes that only a start loses a table. A removed reflector is neither awaited nor counted as a start.
 - **Earlier builds, 1 run each:** 0e3c786 and e34e8ac pass, so this is a regression of 648a646, which replaced [the first fix](old-timeout-withdraws-only-copy.md).
 
 ## Fix

@@ -6,7 +6,7 @@
 - **Got:** The command removes the edited file and the unit, and exits 0.
 - **Runs:** 3 of 3. 0e3c786 has it too.
 - **Control:** passes 2 of 2. The copy is named `with-limits`.
-- **Cause:** `readGeneratedFiles` (internal/deploy/render.go) matches directories by `*.*.*.*`, and `hasOwnName` of 920da48 checks only the file's name.
+- **Cause:** `readGeneratedFiles` (internal/ops/deploy/render.go) matches directories by `*.*.*.*`, and `hasOwnName` of 920da48 checks only the file's name.
 
 ## Fix
 

@@ -6,7 +6,7 @@
 - **Got:** The command removes the copy, and exits 0.
 - **Runs:** 3 of 3. 0e3c786 has it too.
 - **Control:** passes 2 of 2. The copy lacks the first line, `# Generated by ...`.
-- **Cause:** `readGeneratedFiles` (internal/deploy/render.go) takes any file with that line for its own.
+- **Cause:** `readGeneratedFiles` (internal/ops/deploy/render.go) takes any file with that line for its own.
 
 Found by an independent tester (a model). `test/bugs/operator/render_removes_hand_written_file.py` shows it.
 

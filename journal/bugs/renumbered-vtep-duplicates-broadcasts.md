@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. **Control** (restarts without the change): passes, 2 of 2.
 
-**Cause:** `isOrphaned` (internal/reflector/orphans.go:68-70) spares an unconfigured rack while its VTEP is reachable, which it still is under the new ID. The gateway audits only configured racks (internal/gateway/import.go:185). `FloodFrame` (internal/edge/forwarding/broadcast.go:45-47) sends one copy per rack, not per VTEP.
+**Cause:** `isOrphaned` (internal/reflector/orphans.go:68-70) spares an unconfigured rack while its VTEP is reachable, which it still is under the new ID. The gateway audits only configured racks (internal/interop/gateway/import.go:185). `FloodFrame` (internal/edge/forwarding/broadcast.go:45-47) sends one copy per rack, not per VTEP.
 
 **Fix:** a gateway should withdraw the records, and remove the attachment, of an unconfigured rack of a VTEP that it has under another ID. The ingress should send at most one copy per VTEP, since the two gateways differ during the rolling restart.
 

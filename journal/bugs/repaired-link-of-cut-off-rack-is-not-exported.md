@@ -5,7 +5,7 @@
 - **Expected:** A host behind FRR reaches the rack by the repaired link.
 - **Got:** It loses 813 of 813 datagrams, until the heal. A VM of another rack loses none.
 - **Runs:** 2 of 2 fail. `--control`, which repairs the link before the cut-off, passes.
-- **Cause:** `classifyAttachments` (internal/gateway/export.go) skips an attachment with the state `LinkDown` even if its switch has replied. A cut-off switch cannot update that record.
+- **Cause:** `classifyAttachments` (internal/interop/gateway/export.go) skips an attachment with the state `LinkDown` even if its switch has replied. A cut-off switch cannot update that record.
 - **0e3c786:** has it.
 
 Found by an independent tester (a model). `test/bugs/connectors/repaired_link_of_cut_off_rack_is_not_exported.py` shows it.

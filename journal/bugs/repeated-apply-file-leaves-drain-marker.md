@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/operator/repeated_apply_fil
 - **Expected:** the drain stays.
 - **Got:** the drain ends without a message.
 - **Runs:** 2 of 2 fail. `--control`, without the killed command, passes.
-- **Cause, from the code:** `ApplyFile` (internal/operator/apply_file.go) removes only the markers of `drainedRacks`, which omits a link that was drained already. This is a remainder of [that bug](apply-file-leaves-drain-marker.md).
+- **Cause, from the code:** `ApplyFile` (internal/ops/operator/apply_file.go) removes only the markers of `drainedRacks`, which omits a link that was drained already. This is a remainder of [that bug](apply-file-leaves-drain-marker.md).
 - **Earlier builds, 1 run each:** the command of 0e3c786 does not drain the link, so the trigger does not exist there.
 
 ## Fix

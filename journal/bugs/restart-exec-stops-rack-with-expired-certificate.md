@@ -5,7 +5,7 @@
 - **Expected:** It is skipped, with exit status 1, as a switch is.
 - **Got:** It is stopped, and its new process exits at the start. So its racks are down until the certificate is replaced.
 - **Runs:** 2 of 2 fail. `--control` passes.
-- **Cause:** `restartNode` (internal/operator/restart.go) returns for a rack process before `requireValidCertificates`. `Survey.hasInvalidCertificate` is indexed by router ID, which a rack process lacks.
+- **Cause:** `restartNode` (internal/ops/operator/restart.go) returns for a rack process before `requireValidCertificates`. `Survey.hasInvalidCertificate` is indexed by router ID, which a rack process lacks.
 - **0e3c786:** It has the bug (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/restart_exec_stops_rack_with_expired_certificate.py` shows it.

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/operator/restart_fails_on_s
 - **Expected:** racks-1 is restarted or skipped, and racks-2 is restarted.
 - **Got:** exit status 2 at the settle timeout, with `pending announcements in rack 1: 1`. racks-2 is not restarted.
 - **Runs:** 2 of 2 fail. `--control`, with a second switch, passes.
-- **Cause, from the code:** `isLasting` (internal/operator/restart.go) tolerates `link_standby`, but `omitBlockedAnnouncements` (internal/operator/restart_announcements.go) covers only [an unattached rack](restart-fails-on-unattached-rack.md).
+- **Cause, from the code:** `isLasting` (internal/ops/operator/restart.go) tolerates `link_standby`, but `omitBlockedAnnouncements` (internal/ops/operator/restart_announcements.go) covers only [an unattached rack](restart-fails-on-unattached-rack.md).
 - **Earlier builds, 1 run each:** 0e3c786 and 9e7446b fail too, so this is no regression.
 
 ## Fix

@@ -5,7 +5,7 @@
 - **Expected:** The rack process restarts, and the later batches follow.
 - **Got:** It restarts, and the command exits 2 after `--settle-timeout` with "pending announcements in rack 1". The later batches do not run. A second run fails before it restarts that process.
 - **Runs:** 2 of 2 fail. `--control` passes.
-- **Cause:** A new process announces its VMs, which cannot finish without a link. `countUnservedVMs` (internal/rack) counts them as `announcements_pending`. Neither `damage.contains` nor `isLasting` (internal/operator/restart.go) accepts that for a rack with `rack_unattached`.
+- **Cause:** A new process announces its VMs, which cannot finish without a link. `countUnservedVMs` (internal/rack) counts them as `announcements_pending`. Neither `damage.contains` nor `isLasting` (internal/ops/operator/restart.go) accepts that for a rack with `rack_unattached`.
 - **0e3c786:** It has the bug (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/restart_fails_on_unattached_rack.py` shows it.

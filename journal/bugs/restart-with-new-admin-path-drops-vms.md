@@ -6,7 +6,7 @@
 - **Got:** `restart` exits 0 and the process is settled. It hosts no VM, and its guests have no network until each is attached again. A changed `runtime_directory` and `restart --all` did this to every VM of the fabric (1 of 1).
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. Another setting that needs a restart changes.
-- **Cause:** The VM files are in `ADMIN_SOCKET.vms` (internal/daemon/vmfiles.go:36), and the rendered socket path contains `runtime_directory` and the name (internal/deploy/nodes.go:24). The new process finds no directory, which `restoreVMs` takes for no VMs. `restart` does not compare the VM counts.
+- **Cause:** The VM files are in `ADMIN_SOCKET.vms` (internal/daemon/vmfiles.go:36), and the rendered socket path contains `runtime_directory` and the name (internal/ops/deploy/nodes.go:24). The new process finds no directory, which `restoreVMs` takes for no VMs. `restart` does not compare the VM counts.
 - **Suggested fix:** Refuse to install or restart with another `admin` while VMs are attached, or move the files before the restart.
 - **Same mistake:** A hand-edited `admin`. By the code, the old files stay, so undoing the rename attaches VMs that were deleted meanwhile. `FILE.drain` depends on the name too, once the new unit is installed.
 

@@ -6,7 +6,7 @@
 - **Got:** Exit 0. The reflector then refuses to start, because both `format-1` and `format-2` exist.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. The store is in `format-2/`.
-- **Cause:** internal/backup/backup.go:64 tests only for `format-2`.
+- **Cause:** internal/sys/backup/backup.go:64 tests only for `format-2`.
 - **Suggested fix:** Refuse any `format-*` entry, and take the directory's lock.
 - **Same mistake:** The store of a later release.
 

@@ -5,7 +5,7 @@
 - **Expected:** The addresses are served, or the procedure fails and names the further steps.
 - **Got:** `restore` prints `Restored 10 addresses`, and `deploy ready --settled` exits 0. Each reflector has 0 addresses. Only a warning in the log tells of it. The same happens if a switch of other tenant segments has survived the loss (1 run).
 - **Runs:** 3 of 3 fail. `--control`, which starts no node before the restore, passes.
-- **Cause:** The empty reflectors raise the floor past the backup's verified time. `mergeFloor` (internal/replica/server_retention.go) then treats the restored store as an old disk, and deletes its records. The procedure does not say to stop every reflector and switch and to delete the other stores first.
+- **Cause:** The empty reflectors raise the floor past the backup's verified time. `mergeFloor` (internal/replication/replica/server_retention.go) then treats the restored store as an old disk, and deletes its records. The procedure does not say to stop every reflector and switch and to delete the other stores first.
 - **0e3c786:** has it (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/restore_into_restarted_fabric_is_discarded.py` shows it.

@@ -10,7 +10,7 @@
 
 **Runs:** 7 of 7. Control (no pause): 0 of 4.
 
-**Cause:** a restored VM is announced under its saved number without `mayHaveExpired`, which only the loss of the last link sets (internal/rack/lag.go:271; not vms.go:273). The live record then has the tombstone's number. The switch discards it (internal/replica/client_feeds.go:363), and then collects the tombstone (client.go:250).
+**Cause:** a restored VM is announced under its saved number without `mayHaveExpired`, which only the loss of the last link sets (internal/rack/lag.go:271; not vms.go:273). The live record then has the tombstone's number. The switch discards it (internal/replication/replica/client_feeds.go:363), and then collects the tombstone (client.go:250).
 
 **Fix:** set `mayHaveExpired` for restored VMs (after fixing returning-rack-overrides-new-location). Also request a repair after collecting a tombstone that has hidden a reflector's live record.
 

@@ -8,7 +8,7 @@ Found by an independent tester (a model). `test/bugs/connectors/retained_route_r
 - **Got:** 1 s after the reconnection the switches have the old rack 920, until 1 s after End-of-RIB.
 - **Runs:** 3 of 3. **Control** (End-of-RIB at once): passes.
 - **Released build (0e3c786):** fails too; the record alternates each second. The fix of `reconnection-revives-retained-routes.md` misses this order.
-- **Cause (from the code):** the tombstone makes the retained path doubted. When the paths explain the record of rack 921, `getContradictionTime` (internal/gateway/evidence.go) clears the doubt of every path with the same mobility, as having "only lost a tie". The retained path would win that tie, and was left out only because its session is closed. After the reconnection `isConfirmed` accepts it, and the audit writes it.
+- **Cause (from the code):** the tombstone makes the retained path doubted. When the paths explain the record of rack 921, `getContradictionTime` (internal/interop/gateway/evidence.go) clears the doubt of every path with the same mobility, as having "only lost a tie". The retained path would win that tie, and was left out only because its session is closed. After the reconnection `isConfirmed` accepts it, and the audit writes it.
 - **Elsewhere (from the code):** the demotion to LLGR_STALE replaces the `path`, which also drops `doubtedAt`. A silently broken session keeps such a path too, and it is written when the new location is withdrawn.
 
 ## Fix

@@ -6,7 +6,7 @@
 - **Got:** it is a next hop in 100 of 100 samples over 10 s. With a KEEPALIVE every second, for about 2 s.
 - **Runs:** 3 of 3 after the first fixes of the gateway. **Control** (no lost session): passes, 2 of 2.
 - **Released build (0e3c786):** fails too, 2 of 2, in 50 and 51 samples.
-- **Cause (from the code):** the withdrawal sets `hasChanged` (`countSegmentRoute`, internal/gateway/vteps.go), and the retained path keeps `routeCount` at 1. So `importAttachment` writes `LinkUp` at once over reflector-2's `LinkDown`. reflector-2 then waits for a message from both speakers.
+- **Cause (from the code):** the withdrawal sets `hasChanged` (`countSegmentRoute`, internal/interop/gateway/vteps.go), and the retained path keeps `routeCount` at 1. So `importAttachment` writes `LinkUp` at once over reflector-2's `LinkDown`. reflector-2 then waits for a message from both speakers.
 
 ## Fix
 

@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. Control (1h from the start): 0 of 3.
 
-**Cause:** `New` copies the value into `replica.ServerConfig` (internal/reflector/reflector.go:110). `Reconfigure` replaces only `r.config` (reconfigure.go:17). Collection reads the copy (internal/replica/server_retention.go:157, 188).
+**Cause:** `New` copies the value into `replica.ServerConfig` (internal/reflector/reflector.go:110). `Reconfigure` replaces only `r.config` (reconfigure.go:17). Collection reads the copy (internal/replication/replica/server_retention.go:157, 188).
 
 **Fix:** pass the new value to the server, and discard `retention.candidates`.
 

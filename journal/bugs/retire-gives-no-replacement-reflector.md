@@ -6,7 +6,7 @@
 - **Got:** Exit 0, and leaf-1 has only rr-2.
 - **Runs:** 3 of 3 at 0e3c786.
 - **Control:** No explicit list. Passes 2 of 2.
-- **Cause:** internal/deploy/remove.go:36 only deletes the name.
+- **Cause:** internal/ops/deploy/remove.go:36 only deletes the name.
 - **Suggested fix:** Append a replacement, or refuse and name the switch.
 - **Other places:** None found.
 

@@ -6,7 +6,7 @@
 - **Got:** Exit 1: "the remaining inventory would be invalid ... no switch is named leaf-3". The inventory keeps the switch.
 - **Runs:** 3 of 3 at 0e3c786.
 - **Control:** No merge key. Passes 2 of 2.
-- **Cause:** `findKey` and `findValue` (internal/deploy/remove.go:118) do not follow `<<`.
+- **Cause:** `findKey` and `findValue` (internal/ops/deploy/remove.go:118) do not follow `<<`.
 - **Suggested fix:** Resolve merge keys in `findValue`.
 - **Other places:** By reading: merged `reflectors` and `racks` lists.
 

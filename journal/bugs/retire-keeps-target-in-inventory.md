@@ -6,7 +6,7 @@
 - **Got:** It prints `Retired`, and removes the records. The file and every node's configuration keep the target. It exits 1 with `skipped leaf-1: no answer`.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. A plain ID, and one `---`.
-- **Cause:** internal/deploy/remove.go:28 parses the file again with the library's rules: only the first document, and `Decode` (line 41) rejects a quoted integer. `hasChanged == false` is then taken for a target that is not listed.
+- **Cause:** internal/ops/deploy/remove.go:28 parses the file again with the library's rules: only the first document, and `Decode` (line 41) rejects a quoted integer. `hasChanged == false` is then taken for a target that is not listed.
 - **Suggested fix:** Select the YAML nodes with the rules of internal/config, and check that the remaining inventory lacks exactly the targets.
 - **Same mistake:** retire-reads-rack-id-as-octal and retire-ignores-merge-keys. Seen once: the comment above a deleted entry is lost if the next entry has its own.
 

@@ -6,7 +6,7 @@
 - **Got:** Exit 0, "Retired racks-8, rack 8". The working rack 10 and its process are also deleted from the inventory, and its switches drop its links. By the code, a rack with addresses keeps its links, but is still deleted from the file.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. IDs without padding.
-- **Cause:** internal/deploy/remove.go:41 decodes `id` with the YAML library, which reads `010` as octal 8. The inventory loader reads 10.
+- **Cause:** internal/ops/deploy/remove.go:41 decodes `id` with the YAML library, which reads `010` as octal 8. The inventory loader reads 10.
 - **Suggested fix:** Use the loader's integer parser, or delete by index of the parsed inventory. Before saving, verify that exactly the requested entries are gone.
 - **Same mistake:** Untested: `findValue` in the same file ignores merge keys.
 

@@ -6,7 +6,7 @@
 - **Got:** Exit 0. The VM's address is withdrawn, the rack leaves the inventory, and the live switches drop its links. This differs from the documented cut-off site, because every node answers.
 - **Runs:** 3 of 3.
 - **Control:** passes 2 of 2. No partition.
-- **Cause:** internal/operator/retire.go:32 takes `--rack` without consulting the survey. internal/daemon/retire.go:84 knows only what reflectors hear.
+- **Cause:** internal/ops/operator/retire.go:32 takes `--rack` without consulting the survey. internal/daemon/retire.go:84 knows only what reflectors hear.
 - **Suggested fix:** Refuse if an answering rack process or switch reports a link of that rack as up or standby.
 - **Same mistake:** None found.
 

@@ -5,7 +5,7 @@
 - **Expected:** leaf-1 keeps its limit, which the inventory cannot state, or the command refuses.
 - **Got:** Exit 0. The file is replaced without a copy, the default limit applies at once, and a third VM is admitted. `--dry-run` does not mention leaf-1. By the code, each `config apply -i` does the same.
 - **Runs:** 3 of 3 fail. `--control`, which does not retire the switch, passes.
-- **Cause:** `buildNodes` (internal/deploy/nodes.go) renders the default limits, and `installContent` (internal/daemon/reload.go) replaces any file, also one without the generated header.
+- **Cause:** `buildNodes` (internal/ops/deploy/nodes.go) renders the default limits, and `installContent` (internal/daemon/reload.go) replaces any file, also one without the generated header.
 - **0e3c786:** has it (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/retire_resets_hand_written_limits.py` shows it.

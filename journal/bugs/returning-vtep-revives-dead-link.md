@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4, with scripted speakers. **Control** (per-ES route withdrawn before the session ends): passes, 2 of 2.
 
-**Cause:** `importAttachment` (internal/gateway/vteps.go:107-112) leaves the attachment up at the end of a session, and relies on the VTEP being unreachable. Any route makes it reachable again (line 84). The attachment is corrected only 1 s after `SourceSynchronized`.
+**Cause:** `importAttachment` (internal/interop/gateway/vteps.go:107-112) leaves the attachment up at the end of a session, and relies on the VTEP being unreachable. Any route makes it reachable again (line 84). The attachment is corrected only 1 s after `SourceSynchronized`.
 
 **Fix:** write `LinkDown` for a VTEP's Ethernet segments once `isGone` holds, as for its addresses. Also do so at once when an unreachable VTEP is first heard, which covers an incomplete mesh.
 

@@ -10,11 +10,11 @@
 
 **Runs:** 4 of 4. **Control** (the VTEP had another ID): passes, 2 of 2. One run with a VTEP address above the router IDs passed too.
 
-**Cause:** nothing removes a third-party attachment: `importAttachment` (internal/gateway/vteps.go:100) writes only configured ones, and internal/reflector/orphans.go withdraws only addresses. `Rack.IsThirdParty` (internal/edge/paths/thirdparty.go:11) tests the member with the lowest ID, so `FloodFrame` (internal/edge/forwarding/broadcast.go:46) treats the rack as a third party's without a type 3 route.
+**Cause:** nothing removes a third-party attachment: `importAttachment` (internal/interop/gateway/vteps.go:100) writes only configured ones, and internal/reflector/orphans.go withdraws only addresses. `Rack.IsThirdParty` (internal/edge/paths/thirdparty.go:11) tests the member with the lowest ID, so `FloodFrame` (internal/edge/forwarding/broadcast.go:46) treats the rack as a third party's without a type 3 route.
 
 **Fix:** write `IsRemoved` attachments for an unconfigured, unheard VTEP. Count a rack as third-party only if all its members are.
 
-**Elsewhere:** `isThirdParty` (internal/operator/trace.go:150) and `formatESI` (internal/reflector/gateway.go:61) also test only the first member.
+**Elsewhere:** `isThirdParty` (internal/ops/operator/trace.go:150) and `formatESI` (internal/reflector/gateway.go:61) also test only the first member.
 
 ## Fix
 

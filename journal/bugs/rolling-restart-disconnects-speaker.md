@@ -8,7 +8,7 @@ Found by an independent tester (a model). `test/bugs/connectors/rolling_restart_
 - **Got:** the second gateway restarts before FRR has reconnected to the first. Unicast stops in both directions for 1.2 s, and FRR's broadcasts for 1.45 s. The command exits 0 without a warning. By the code, a speaker that reconnects more slowly lengthens the outage, and its addresses are then withdrawn.
 - **Runs:** 6 of 6. **Control** (two commands, and a wait for FRR in between): no loss, 2 of 2.
 - **Released build (0e3c786):** fails too.
-- **Cause (from the code):** a reflector is settled whatever its standard sessions are (internal/reflector/inspect.go), and internal/operator/restart.go does not look at them. Plain reflector clients are affected in the same way.
+- **Cause (from the code):** a reflector is settled whatever its standard sessions are (internal/reflector/inspect.go), and internal/ops/operator/restart.go does not look at them. Plain reflector clients are affected in the same way.
 
 ## Fix
 

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/operator/second_open_error_
 - **Expected:** 10 acknowledged addresses.
 - **Got:** the reflector serves with 0.
 - **Runs:** 2 of 2 fail. `--control`, without errors, passes.
-- **Cause, from the code:** `classifyOpenError` (internal/store/database.go) still takes EIO for `ErrCorrupt`, and only `Load` makes [the exception](read-error-discards-intact-store.md). `ensureOpen` opens the store again for commits, and `writeBatch` moves it to `corrupt/` before the rewrite has succeeded.
+- **Cause, from the code:** `classifyOpenError` (internal/sys/store/database.go) still takes EIO for `ErrCorrupt`, and only `Load` makes [the exception](read-error-discards-intact-store.md). `ensureOpen` opens the store again for commits, and `writeBatch` moves it to `corrupt/` before the rewrite has succeeded.
 - **Earlier builds, 1 run each:** 0e3c786 fails too.
 
 Errors in reads of the log, the manifest, `FABRIC` or the directory also start that rewrite. If it succeeds, nothing is lost.

@@ -10,7 +10,7 @@
 
 **Runs:** 5 of 5, with scripted speakers. **Control** (no per-ES route of the second VTEP): passes, 3 of 3.
 
-**Cause:** only `addMACRoute` checks `Segments` (internal/gateway/decode.go:118). `addSegmentRoute` (line 82) creates an attachment for all tenant segments, and `forwardToThirdParty` (internal/edge/forwarding/vxlan.go:24) sends to any next hop.
+**Cause:** only `addMACRoute` checks `Segments` (internal/interop/gateway/decode.go:118). `addSegmentRoute` (line 82) creates an attachment for all tenant segments, and `forwardToThirdParty` (internal/edge/forwarding/vxlan.go:24) sends to any next hop.
 
 **Fix:** refuse a configuration in which the VTEPs of one Ethernet segment differ in `segments` (internal/config/gateway.go:114). Or select only VTEPs that have a type 3 record in the tenant segment.
 

@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. **Control** (both usages): 2 of 2 pass.
 
-**Cause:** `checkOwnCertificate` (internal/pki/load.go:58) verifies only the default usage, server authentication.
+**Cause:** `checkOwnCertificate` (internal/sys/pki/load.go:58) verifies only the default usage, server authentication.
 
 **Fix:** verify a second time with `ExtKeyUsageClientAuth`.
 

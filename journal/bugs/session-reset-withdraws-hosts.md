@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. **Control** (no reset): passes, 2 of 2.
 
-**Cause:** the speaker reconnects without the forwarding state flag, so `resumePaths` (internal/rib/restart.go:67) deletes its retained paths. The new session already counts as `SourceSynchronizing`. So `importChange` (internal/gateway/import.go:151) takes each deletion for a withdrawal by the speaker, and writes a tombstone at once.
+**Cause:** the speaker reconnects without the forwarding state flag, so `resumePaths` (internal/interop/rib/restart.go:67) deletes its retained paths. The new session already counts as `SourceSynchronizing`. So `importChange` (internal/interop/gateway/import.go:151) takes each deletion for a withdrawal by the speaker, and writes a tombstone at once.
 
 **Fix:** let `BestPath` distinguish a deletion by the sweep from a withdrawal in an UPDATE. Only the latter proves anything before End-of-RIB.
 

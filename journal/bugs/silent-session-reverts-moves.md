@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4. **Control** (no drop): passes, 2 of 2.
 
-**Cause:** `correctFirst` (internal/gateway/import.go:169) takes `SourceSynchronized` as proof that this reflector has every route. `GetSourceState` (internal/rib/inspect.go:79) reports that for a session that has been silent since before the record was written.
+**Cause:** `correctFirst` (internal/interop/gateway/import.go:169) takes `SourceSynchronized` as proof that this reflector has every route. `GetSourceState` (internal/interop/rib/inspect.go:79) reports that for a session that has been silent since before the record was written.
 
 **Fix:** contradict another reflector's record only after each speaker of its rack has sent a message later than that record. KEEPALIVEs count.
 

@@ -7,7 +7,7 @@ Found by an independent tester (a model).
 - **Expected:** It keeps its address, because it answers ARP.
 - **Got:** The address is withdrawn. The guest is its rack's only VM of the tenant segment, so no broadcast reaches it: 0 of 10 ARP requests are answered.
 - **Runs:** 3 of 3 fail. `--control`, without the tag, passes.
-- **Cause:** `DecodeARP` (`internal/packet/arp.go`) ignores tagged frames, so `admitPortFrame` (`internal/rack/activity.go`) records no IP, and `writeProbe` (`internal/rack/probes.go`) writes no probe. Probes have no tag either. `docs/hosts.md` does not state this limit.
+- **Cause:** `DecodeARP` (`internal/codec/packet/arp.go`) ignores tagged frames, so `admitPortFrame` (`internal/rack/activity.go`) records no IP, and `writeProbe` (`internal/rack/probes.go`) writes no probe. Probes have no tag either. `docs/hosts.md` does not state this limit.
 - **0e3c786:** fails too.
 
 ## Fix

@@ -5,7 +5,7 @@
 - **Expected:** The drain stays.
 - **Got:** The command ends it, and exits 0 without a warning.
 - **Runs:** 2 of 2 fail. `--control` passes.
-- **Cause:** `listMarkedDrains` (internal/operator/drainmarkers.go) attributes any drain to the marker beside the inventory, which commands without that inventory do not remove.
+- **Cause:** `listMarkedDrains` (internal/ops/operator/drainmarkers.go) attributes any drain to the marker beside the inventory, which commands without that inventory do not remove.
 - **0e3c786 and 012c370:** 012c370 has it. 0e3c786 passes (1 run each).
 
 Found by an independent tester (a model). `test/bugs/operator/stale_marker_ends_operator_drain.py` shows it.

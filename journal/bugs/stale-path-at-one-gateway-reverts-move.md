@@ -6,7 +6,7 @@
 - **Got:** 3 s after the loss, the host is in rack 920 for the remaining 9 s observed. With a KEEPALIVE every second, for 1 s.
 - **Runs:** 3 of 3 after the first fixes of the gateway. **Control** (no lost session): passes, 2 of 2.
 - **Released build (0e3c786):** passes, 2 of 2. This is a regression.
-- **Cause (from the code):** `isLaterLocation` (internal/gateway/import.go) accepts a lower number if `hasOnlyStalePaths`, which is this gateway's view alone. reflector-2 then needs a later message from speaker 21 to correct the record.
+- **Cause (from the code):** `isLaterLocation` (internal/interop/gateway/import.go) accepts a lower number if `hasOnlyStalePaths`, which is this gateway's view alone. reflector-2 then needs a later message from speaker 21 to correct the record.
 
 ## Fix
 

@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4, with scripted speakers. **Control** (graceful restart alone): passes, 2 of 2.
 
-**Cause:** the gateway ignores LLGR_STALE: `comparePaths` (internal/gateway/import.go:83) lacks it, and `isLaterLocation` (line 216) needs a higher number. The correction (line 169) never applies, because the retained routes keep the dead VTEP reachable, so `hasEveryRoute` (vteps.go:128) is false.
+**Cause:** the gateway ignores LLGR_STALE: `comparePaths` (internal/interop/gateway/import.go:83) lacks it, and `isLaterLocation` (line 216) needs a higher number. The correction (line 169) never applies, because the retained routes keep the dead VTEP reachable, so `hasEveryRoute` (vteps.go:128) is false.
 
 **Fix:** record staleness in `path`, rank it first, and let a live path replace a record that only stale paths support.
 

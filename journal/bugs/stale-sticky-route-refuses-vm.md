@@ -6,7 +6,7 @@
 - **Got:** switch-1 points to the dead VTEP for all 8 s observed; by the code, until the stale time (1 hour) ends. The documents also say that a sticky address does not move while a third party advertises it, so this may be a matter of wording.
 - **Runs:** 3 of 3 after the first fixes of the gateway. **Control** (the route is not sticky): passes, 2 of 2.
 - **Released build (0e3c786):** fails too, 2 of 2.
-- **Cause (from the code):** `writeAddress` (internal/gateway/import.go) keeps the sticky value in the record of a stale path. Staleness counts only between third-party paths.
+- **Cause (from the code):** `writeAddress` (internal/interop/gateway/import.go) keeps the sticky value in the record of a stale path. Staleness counts only between third-party paths.
 
 ## Fix
 

@@ -10,7 +10,7 @@
 
 **Runs:** 2 of 2. **Control** (no route changes): closed after 481 s, 1 of 1. The script takes 9.5 minutes, because the timeout has no setting.
 
-**Cause:** `applyAction` (internal/rib/feed.go:197) sets `progressAt` whenever it queues output, even if the client has read none. Bulk stops at a backlog of 256 KiB, but changes are queued up to 512 KiB and per-ES routes up to 768 KiB. At this rate, by calculation, the timer starts only after several hours.
+**Cause:** `applyAction` (internal/interop/rib/feed.go:197) sets `progressAt` whenever it queues output, even if the client has read none. Bulk stops at a backlog of 256 KiB, but changes are queued up to 512 KiB and per-ES routes up to 768 KiB. At this rate, by calculation, the timer starts only after several hours.
 
 **Fix:** count the bytes that have left the backlog (queued bytes minus backlog), and set `progressAt` only when that rises or the backlog is empty.
 

@@ -10,5 +10,5 @@ Found by random simulation: the `dense` seeds 72013884 and 72019750. 0e3c786 has
 
 **Fix:** while a recovering reflector needs routes, each new session of a switch gets a marker.
 
-Tests: `internal/sim/testdata/switch-restarts-during-held-recovery.yaml`, which failed under 30 of 30 timing streams and now passes all.
-`internal/sim/testdata/recovery-waits-for-rack-without-link.yaml` now converges under all 30, and misses deadlines during the wait.
+Tests: `internal/lab/sim/testdata/switch-restarts-during-held-recovery.yaml`, which failed under 30 of 30 timing streams and now passes all.
+`internal/lab/sim/testdata/recovery-waits-for-rack-without-link.yaml` now converges under all 30, and misses deadlines during the wait.

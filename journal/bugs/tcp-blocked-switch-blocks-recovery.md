@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. Control (UDP is dropped too): 0 of 2.
 
-**Cause:** any reply to a contact probe resets the silence (`Contact.Receive`, internal/peering/contact.go:92), and rounds wait without a bound for a source that is not silent (internal/readiness/round.go:115, 144). Every round includes the switches of every reflector.
+**Cause:** any reply to a contact probe resets the silence (`Contact.Receive`, internal/link/peering/contact.go:92), and rounds wait without a bound for a source that is not silent (internal/replication/readiness/round.go:115, 144). Every round includes the switches of every reflector.
 
 **Fix:** add a second, longer timeout after which a source that replies but completes no session is skipped.
 

@@ -6,7 +6,7 @@
 - **Got:** Other switches for 5 of 8 flows, with exit 0.
 - **Runs:** 3 of 3. 0e3c786 has it too.
 - **Control:** passes 2 of 2. All 8 traces to the first address are right.
-- **Cause:** `TraceFlow` (internal/operator/trace.go) builds the packet from `origin.IP` and `target.IP`, the first addresses in the routes, and not from the arguments. The flow hash then differs. From the code, a second source address and an IPv6 address are affected too.
+- **Cause:** `TraceFlow` (internal/ops/operator/trace.go) builds the packet from `origin.IP` and `target.IP`, the first addresses in the routes, and not from the arguments. The flow hash then differs. From the code, a second source address and an IPv6 address are affected too.
 
 Found by an independent tester (a model). `test/bugs/operator/trace_ignores_further_ip.py` shows it.
 

@@ -10,7 +10,7 @@
 
 **Runs:** 3 of 3. **Control** (a complete copy): 2 of 2 pass.
 
-**Cause:** `loadRoots` (internal/pki/load.go:51) uses `AppendCertsFromPEM`, which succeeds if any block parses.
+**Cause:** `loadRoots` (internal/sys/pki/load.go:51) uses `AppendCertsFromPEM`, which succeeds if any block parses.
 
 **Fix:** parse each block, and refuse an incomplete or invalid one.
 

@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/operator/unit_delays_restar
 - **Expected:** a restart after about 1 s.
 - **Got:** the unit stays in `start-post` without a process. A rack process was restarted after 60 s.
 - **Runs:** 2 of 2 fail. `--control`, which kills a node that is ready, passes.
-- **Cause, from the code:** systemd restarts no unit while `ExecStartPost` runs, and `deploy ready --timeout 60s` in `unitFormat` (internal/deploy) goes on waiting after the node has exited.
+- **Cause, from the code:** systemd restarts no unit while `ExecStartPost` runs, and `deploy ready --timeout 60s` in `unitFormat` (internal/ops/deploy) goes on waiting after the node has exited.
 - **Earlier builds, 1 run each:** 0e3c786 fails too.
 
 ## Fix

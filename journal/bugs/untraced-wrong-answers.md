@@ -30,7 +30,7 @@ Found by random simulation. The causes are from a build that logs the version of
 | 91004106 | `switch-returns-before-its-reflector-pauses` | K8: a skipped switch returns to another reflector 50 ms before that pauses, and their lossy session delivers nothing. At 9e7446b and at 2c17641, 10 of 200 timing streams lose up to 6 addresses | open |
 | 92002443 (`aging`) | `route-in-flight-at-detection` | K67: the route leaves 14 ms before its switch detects a one-way failure, which excuse 2 permits, and arrives 27 ms after that | false alarm |
 | 82000133, 88000243, 84007015, 84007804 | `released-copy-for-its-source-rack` | [an egress returns a frame for its source rack](released-copy-for-its-source-rack.md) | fixed |
-| 100009202 | `sweep-of-cut-off-switch`, in `internal/sim/testdata` | [a switch sweeps while it is cut off](cut-off-switch-sweeps.md) | fixed |
+| 100009202 | `sweep-of-cut-off-switch`, in `internal/lab/sim/testdata` | [a switch sweeps while it is cut off](cut-off-switch-sweeps.md) | fixed |
 | 100000975 | as 84002630 | a returning switch withholds its copy from a reflector that has lost its disk, and the rack has no link for 1.3 s | open |
 | 100006426 | as 84002630 | every reflector loses its disk, and one skips three switches. Those return 6 ms later and withhold their copies, and the other reflectors do not wait for the rack beside a serving one | open |
 | 100001741 | as 72004844 | after old disks, a join ends 0.6 ms before the switch's own deletion comes back | open |

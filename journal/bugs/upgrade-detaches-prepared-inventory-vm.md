@@ -6,7 +6,7 @@
 - **Got:** Both commands exit 0, and the port is gone. `vm activate` fails with "the rack does not host the VM".
 - **Runs:** 3 of 3. With a plain `restart --all`, 4 of 4 ports in one run. The detach is new in 9dbbb27, so 0e3c786 does not have it.
 - **Control:** passes 2 of 2. Every node starts with the new binary.
-- **Cause:** `detachInactiveVM` (internal/operator/upgrade_vms.go) takes any inactive port of that name for the placeholder that `replaceRackProcess` has attached. The window lasts until the new process has settled.
+- **Cause:** `detachInactiveVM` (internal/ops/operator/upgrade_vms.go) takes any inactive port of that name for the placeholder that `replaceRackProcess` has attached. The window lasts until the new process has settled.
 - **Proposed fix:** detach a port only if its settings and `sequence` equal the response to the placeholder's attach. An unmanaged VM without a device needs a distinct placeholder, such as a managed one with the lowest number.
 
 ## Fix

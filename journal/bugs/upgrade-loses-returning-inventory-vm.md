@@ -6,7 +6,7 @@
 - **Got:** Both commands exit 0, and no rack has the VM.
 - **Runs:** 3 of 3. With a plain `restart --all` and no pause, 1 of 2 VMs whose migrations began at the first placeholder. The placeholder is new in 9dbbb27, so 0e3c786 does not have it.
 - **Control:** passes 2 of 2. Every node starts with the new binary.
-- **Cause:** The attach counts as a repetition of the placeholder's, so the port stays inactive. `activateRepeatedVM` (internal/cli/operatorcmd/vm_migration.go) decides from the earlier query, which found no port. The source commits the departure, and `detachInactiveVM` (internal/operator/upgrade_vms.go) removes the only port.
+- **Cause:** The attach counts as a repetition of the placeholder's, so the port stays inactive. `activateRepeatedVM` (internal/cli/operatorcmd/vm_migration.go) decides from the earlier query, which found no port. The source commits the departure, and `detachInactiveVM` (internal/ops/operator/upgrade_vms.go) removes the only port.
 - **Same mistake:** an orchestrator that calls `/v1/vm/attach` itself never activates, so its window is the whole restart. That lost the VM in 1 of 1 runs, without a pause.
 - **Proposed fix:** make the placeholder differ from any real attach, so that this replaces it or fails. In `vm migrate`, read the port's state after the attach.
 

@@ -5,7 +5,7 @@
 - **Expected:** The rack process is skipped, as with `-i`.
 - **Got:** It is upgraded, and its first revision ends the sessions of the other machine's switch and reflector. `restart` on that machine then skips both.
 - **Runs:** 1 of 1 fails. `--control` passes.
-- **Cause:** `checkUpgradeOrder` (internal/operator/upgrade.go) took the nodes of `--admin` for the whole fabric.
+- **Cause:** `checkUpgradeOrder` (internal/ops/operator/upgrade.go) took the nodes of `--admin` for the whole fabric.
 
 A lead of an independent tester (a model). `test/bugs/operator/upgrade_of_one_machine_cuts_off_others.py` shows it.
 

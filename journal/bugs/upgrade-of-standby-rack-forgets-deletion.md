@@ -7,7 +7,7 @@ Found by an independent tester (a model). `test/bugs/operator/upgrade_of_standby
 - **Expected:** the address is withdrawn.
 - **Got:** exit status 0. The address is still live 10 s after every node has settled. By the code, it stays until `address_timeout`.
 - **Runs:** 2 of 2 fail. `--control`, without the restart, passes.
-- **Cause, from the code:** `hasOnlyStandbyLinks` (internal/operator/restart_announcements.go) omits the pending announcements also of a process of 0e3c786, which does not save its deletions.
+- **Cause, from the code:** `hasOnlyStandbyLinks` (internal/ops/operator/restart_announcements.go) omits the pending announcements also of a process of 0e3c786, which does not save its deletions.
 - **Earlier builds, 1 run each:** 0e3c786 and the parent of 648a646 pass, because their `restart` exits 2. So this is a regression of [that fix](restart-fails-on-standby-rack.md).
 
 ## Fix

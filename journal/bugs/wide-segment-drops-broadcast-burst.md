@@ -10,7 +10,7 @@
 
 **Runs:** 4 of 4, with three bursts each. **Control** (480 racks): passes 3 of 3.
 
-**Cause:** internal/edge/forwarding/broadcast.go:140. A broadcast above `copyBudget` waits for `Advance` in a queue of 256. The driver reads the whole burst before that, because `UDP_GRO` multiplies its bound of 256 datagrams (internal/driver/loop.go:20). `ContinueFloods` then sends only 64 copies of one broadcast per `Advance`.
+**Cause:** internal/edge/forwarding/broadcast.go:140. A broadcast above `copyBudget` waits for `Advance` in a queue of 256. The driver reads the whole burst before that, because `UDP_GRO` multiplies its bound of 256 datagrams (internal/sys/driver/loop.go:20). `ContinueFloods` then sends only 64 copies of one broadcast per `Advance`.
 
 **Fix:** size the queue for the permitted burst, or stop reading input while it is full. Give this drop its own counter.
 

@@ -6,7 +6,7 @@
 - **Got:** switch-1 lacks 40 to 56 of the 100 hosts after 2 s, and hosts are still missing after 10 s. By the code, that lasts until speaker 21's next message.
 - **Runs:** 3 of 3 after the first fixes of the gateway. **Control** (withdrawal after 2 s): passes, 2 of 2.
 - **Released build (0e3c786):** passes, 2 of 2. This is a regression.
-- **Cause (from the code):** both gateways write the move, and the one with the lower version sets `overwrittenAt` (`NoteAddress`, internal/gateway/gateway.go). Its paths explain the record, but `getContradictionTime` notices that only at the next change or correction. By then the path is gone, so `since` is not zero. `selectPath` skips the unconfirmed path to 921, and `importChange` takes `best == nil` as proof and writes a tombstone. That sets `overwrittenAt` at the other gateway, so neither restores the host.
+- **Cause (from the code):** both gateways write the move, and the one with the lower version sets `overwrittenAt` (`NoteAddress`, internal/interop/gateway/gateway.go). Its paths explain the record, but `getContradictionTime` notices that only at the next change or correction. By then the path is gone, so `since` is not zero. `selectPath` skips the unconfirmed path to 921, and `importChange` takes `best == nil` as proof and writes a tombstone. That sets `overwrittenAt` at the other gateway, so neither restores the host.
 
 ## Fix
 

@@ -21,10 +21,10 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/deploy"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/operator"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/ops/deploy"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/ops/operator"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 const vmCount = 500

@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/lab/scenario"
-	"bilvane.example/evpn/internal/sim"
+	"bilvane.example/evpn/internal/lab/sim"
 )
 
 const (
 	openDirectory  = "journal/open"
-	largeDirectory = "internal/sim/testdata/large"
+	largeDirectory = "internal/lab/sim/testdata/large"
 	// openStreamCount is high enough that a shift of timing hides no failure of one run in five.
 	openStreamCount sim.TimingStream = 30
 )

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 
 	"bilvane.example/evpn/internal/agent"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
-	"bilvane.example/evpn/internal/tap"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/mtu"
+	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/tap"
 )
 
 var errNoDevice = errors.New("no such device")

@@ -6,8 +6,8 @@ import (
 
 	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/agent/vmstore"
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 // Process runs an agent whose loop is the test's goroutine.

@@ -19,7 +19,7 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/runner"
 	"bilvane.example/evpn/internal/lab/scenario"
-	"bilvane.example/evpn/internal/web"
+	"bilvane.example/evpn/internal/ops/web"
 )
 
 // NewCommand returns 'evpn lab'.

@@ -17,7 +17,7 @@ import (
 	"bilvane.example/evpn/internal/lab/chaos"
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
-	"bilvane.example/evpn/internal/sim"
+	"bilvane.example/evpn/internal/lab/sim"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/lab/report"
-	"bilvane.example/evpn/internal/sim"
+	"bilvane.example/evpn/internal/lab/sim"
 )
 
 const maxListedSeeds = 10

@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/atomicfile"
-	"bilvane.example/evpn/internal/backup"
 	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/operator"
-	"bilvane.example/evpn/internal/store"
+	"bilvane.example/evpn/internal/ops/operator"
+	"bilvane.example/evpn/internal/sys/atomicfile"
+	"bilvane.example/evpn/internal/sys/backup"
+	"bilvane.example/evpn/internal/sys/store"
 )
 
 var errOutput = errors.New("--output")

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // NewCommands returns the top-level commands of this package.

@@ -13,7 +13,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 func newConfigCommand() *cobra.Command {

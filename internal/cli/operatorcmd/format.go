@@ -14,8 +14,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // field is one cell of a table, with the name of its column.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/deploy"
-	"bilvane.example/evpn/internal/operator"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/ops/deploy"
+	"bilvane.example/evpn/internal/ops/operator"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 const certificateVariable = "EVPN_CERTIFICATE"

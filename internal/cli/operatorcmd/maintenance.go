@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 func newDrainCommand(isDrained bool) *cobra.Command {

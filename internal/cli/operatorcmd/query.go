@@ -14,7 +14,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/lab/control"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/daemon"
 	"bilvane.example/evpn/internal/lab/control"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // restartOptions holds the flags of 'evpn restart'.

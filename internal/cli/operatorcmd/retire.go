@@ -10,8 +10,8 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/cli/result"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // retireOptions holds the flags of 'evpn retire'.

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 func newShowCommand() *cobra.Command {

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 func TestTableGroupsEqualAnswers(t *testing.T) {

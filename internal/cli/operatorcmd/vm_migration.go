@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/portpolicy"
+	"bilvane.example/evpn/internal/codec/portpolicy"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // vmDestination holds the flags that name the rack to which a VM moves.

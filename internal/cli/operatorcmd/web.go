@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/lab/control"
-	"bilvane.example/evpn/internal/operator"
-	"bilvane.example/evpn/internal/web"
+	"bilvane.example/evpn/internal/ops/operator"
+	"bilvane.example/evpn/internal/ops/web"
 )
 
 func newWebCommand() *cobra.Command {

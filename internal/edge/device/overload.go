@@ -3,8 +3,8 @@ package device
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // When reflectors return, all switches of a host have work at once, and their BFD packets wait for a core. A peer on

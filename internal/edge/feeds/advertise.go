@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const (

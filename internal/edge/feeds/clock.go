@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/clock"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/tuning"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/tuning"
+	"bilvane.example/evpn/internal/link/clock"
 )
 
 // A claim waits out the clock's uncertainty. So a step above maxWidenedStep is not added to it, and

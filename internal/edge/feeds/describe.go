@@ -3,8 +3,8 @@ package feeds
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 func (f *feed) describeState() string {

@@ -3,9 +3,9 @@ package feeds
 import (
 	"errors"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // maxDeferredInput bounds the input of one session that waits for the end of an isolation.

@@ -6,17 +6,17 @@ import (
 	"math/bits"
 	"slices"
 
-	"bilvane.example/evpn/internal/bgp"
-	"bilvane.example/evpn/internal/clock"
+	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/replica"
-	"bilvane.example/evpn/internal/session"
+	"bilvane.example/evpn/internal/link/clock"
+	"bilvane.example/evpn/internal/link/session"
+	"bilvane.example/evpn/internal/replication/replica"
 )
 
 // Origin is the source of this switch's routes.

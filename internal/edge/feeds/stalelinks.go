@@ -4,8 +4,8 @@ import (
 	"maps"
 	"time"
 
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/paths"
-	"bilvane.example/evpn/internal/fabric"
 )
 
 // No disk holds attachments. So after a restart of every reflector, only the other switches know a link that its own switch has

@@ -1,10 +1,10 @@
 package forwarding
 
 import (
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // Two copies of one broadcast can reach an old and a new designated forwarder arbitrarily far apart

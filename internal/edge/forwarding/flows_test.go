@@ -3,7 +3,7 @@ package forwarding
 import (
 	"testing"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const firstMAC fabric.MAC = 0x0200_0000_0001

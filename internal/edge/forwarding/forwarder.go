@@ -3,13 +3,13 @@
 package forwarding
 
 import (
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/link/mtu"
 )
 
 // Forwarder holds the frames that wait, and the cache of flows.

@@ -1,12 +1,12 @@
 package forwarding
 
 import (
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/link/mtu"
 )
 
 // A rack limits the frames of its own VMs. An oversize frame therefore comes from a third-party switch, or from

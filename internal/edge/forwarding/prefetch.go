@@ -1,11 +1,11 @@
 package forwarding
 
 import (
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // A frame's lookups are a chain of dependent loads. So each step is taken for a whole batch before the next,

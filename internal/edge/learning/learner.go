@@ -3,13 +3,13 @@
 package learning
 
 import (
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/feeds"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // components are the other parts of the switch that a Learner and a Prober use.

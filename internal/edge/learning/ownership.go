@@ -1,10 +1,10 @@
 package learning
 
 import (
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // This file decides who owns an IP (journal/ip-ownership.md). A claim takes the IP from an owner that still answers only if

@@ -3,9 +3,9 @@ package learning
 import (
 	"time"
 
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // The number of an unmanaged VM is a fabric time within its stay, so a later stay has a higher one. Each

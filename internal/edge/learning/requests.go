@@ -3,9 +3,9 @@ package learning
 import (
 	"slices"
 
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // A learned binding can move to a MAC that sends nothing, so an answer from it may be wrong. Its owner gets the request as

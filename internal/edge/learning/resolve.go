@@ -1,10 +1,10 @@
 package learning
 
 import (
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // This file is the proxy ARP and ND of RFC 9161. Flooding a request is always correct, so a switch

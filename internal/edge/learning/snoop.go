@@ -3,10 +3,10 @@ package learning
 import (
 	"slices"
 
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // IsAddressResolution reports whether frame may be ARP or neighbor discovery. No other frame of a source

@@ -1,8 +1,8 @@
 package links
 
 import (
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // ListAnnounced returns the records that a reflector must be sent when its session starts or resumes.

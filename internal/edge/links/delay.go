@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // A link whose round trip exceeds standbyIntervals BFD intervals is standby. Above slowIntervals, moving

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // DescribeSessions describes the BFD session of each rack link.

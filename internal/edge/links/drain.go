@@ -1,7 +1,7 @@
 package links
 
 import (
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // SetDrained starts or ends planned maintenance. A drained switch forwards what still reaches it,

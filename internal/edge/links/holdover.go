@@ -3,10 +3,10 @@ package links
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/clock"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/clock"
 )
 
 // Racks hold fabric time for their switches. If every switch and reflector on one side of a partition

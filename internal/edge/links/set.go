@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/device"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/link/bfd"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // Topology is what the links need to know of the fabric.

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/device"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
 
 func TestFindCoversLinksBeyondTheScannedOnes(t *testing.T) {

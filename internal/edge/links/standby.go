@@ -1,7 +1,7 @@
 package links
 
 import (
-	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // Reach is the share of a survey's witnesses that answered. Racks rank their links by it.

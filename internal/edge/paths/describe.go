@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // formatESI returns nothing for a third-party rack, whose ESI only a gateway knows.

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/steering"
-	"bilvane.example/evpn/internal/table"
-	"bilvane.example/evpn/internal/tuning"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/tuning"
+	"bilvane.example/evpn/internal/link/bfd"
+	"bilvane.example/evpn/internal/link/steering"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 const (

@@ -3,10 +3,10 @@ package paths
 import (
 	"slices"
 
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // A gateway cannot tell a dead switch from one that is cut off from the reflectors. So this switch relays its path requests

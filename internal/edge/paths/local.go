@@ -3,8 +3,8 @@ package paths
 import (
 	"slices"
 
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
 )
 
 // GetFirstSequence returns the version of the first record of a new link to rack, which follows any removal of an earlier one.

@@ -3,9 +3,9 @@ package paths
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/tuning"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/tuning"
 )
 
 // An egress steers frames off its lossy link, but never to their ingress and never a redirected one. For those it

@@ -4,9 +4,9 @@ import (
 	"iter"
 	"slices"
 
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 func (rack *Rack) findMember(r *Remote) *member {

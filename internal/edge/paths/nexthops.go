@@ -1,9 +1,9 @@
 package paths
 
 import (
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // SelectNextHop spreads flows over the rack's remote next hops. It returns nil if there is none.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // Without reflectors, every ingress would have to lose frames to a failed switch before it avoided that

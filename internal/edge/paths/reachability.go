@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // A reflector that is regaining its sessions reports most of the fabric as unreachable. If every switch

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/tuning"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/tuning"
+	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // Attachment records can be out of date, and say nothing about tunnels. So a switch that has no

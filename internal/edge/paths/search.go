@@ -4,11 +4,11 @@ import (
 	"maps"
 	"slices"
 
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/tuning"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/tuning"
 )
 
 // pathState holds the searches of all racks.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // LinkID names the link between a rack and a switch.

@@ -3,11 +3,11 @@ package paths
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/steering"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/mtu"
+	"bilvane.example/evpn/internal/link/steering"
 )
 
 // getHealth returns the state of the first hop towards rack through the member via, which is the local link for topology.self.

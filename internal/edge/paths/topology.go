@@ -1,9 +1,9 @@
 package paths
 
 import (
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // topology holds every rack and switch of the fabric. An address points to a rack, and the rack to

@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // A rack keeps its addresses in a tenant segment that has been removed from its link. They cause no import, until

@@ -1,9 +1,9 @@
 package tenants
 
 import (
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 )
 
 const (

@@ -1,7 +1,7 @@
 package tenants
 
 import (
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // ipv4Owner is an entry of the index of Address.IP: the MAC that took the IP last, and sharedFlag.

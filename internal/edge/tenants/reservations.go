@@ -1,8 +1,8 @@
 package tenants
 
 import (
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/fabric"
 )
 
 // The address of a prepared migration counts against limits.addresses_per_rack of its destination from the start.

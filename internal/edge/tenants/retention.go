@@ -3,7 +3,7 @@ package tenants
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A collection scans the table, and every switch hears of a new floor at the same time. So each waits a

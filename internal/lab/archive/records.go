@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/node"
 )
 
 // A reduced log is a header and a sequence of tokens. A token is a history.Kind followed by its

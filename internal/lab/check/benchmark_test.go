@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/node"
 )
 
 // syntheticHistory writes the logs of the reference scenario. Each move reaches every switch that ever

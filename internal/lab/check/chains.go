@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // This file decides whether the chains of sessions to a source were broken for long enough that a recovery may skip it.

@@ -7,10 +7,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
-	"bilvane.example/evpn/internal/node"
 )
 
 func newMeasuredScript() *script {

@@ -1,10 +1,10 @@
 package check
 
 import (
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
-	"bilvane.example/evpn/internal/node"
 )
 
 // isRemovalForbidden reports whether the switch is cut off at at and can know it. It counts a removal

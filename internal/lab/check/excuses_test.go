@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
-	"bilvane.example/evpn/internal/node"
 )
 
 // The cases in this file fix the limits of the closed list of excuses.

@@ -3,10 +3,10 @@ package check
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
-	"bilvane.example/evpn/internal/node"
 )
 
 // failure is one link or one switch that a fault stopped.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
-	"bilvane.example/evpn/internal/node"
 )
 
 // The test fabric. Rack 1 is on switches 1 and 2, rack 2 on switches 3 and 4, rack 3 on switch 5.

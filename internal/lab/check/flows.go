@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // flow is a probe flow. Its interval runs from its first packet to its last.

@@ -3,7 +3,7 @@ package check
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // interval includes start and excludes end.

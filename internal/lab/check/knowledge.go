@@ -3,7 +3,7 @@ package check
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A rack can match several stays of a VM. After a restart, the location from an old disk can therefore

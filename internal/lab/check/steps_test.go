@@ -3,9 +3,9 @@ package check
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
-	"bilvane.example/evpn/internal/node"
 )
 
 // This file holds the steps that the cases of several files share.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
-	"bilvane.example/evpn/internal/node"
 )
 
 // tableParser is the state of the second pass over one incarnation's log.

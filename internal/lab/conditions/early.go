@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // A liveness datagram wakes nobody in a real network, so a timer that releases it would be a wake-up that only

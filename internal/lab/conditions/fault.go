@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // Kind is the action of a Fault.

@@ -3,7 +3,7 @@ package conditions
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const peerCacheBits = 7

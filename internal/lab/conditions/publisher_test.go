@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 func requireNoError(test testing.TB, err error) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // maxBytesInFlight stands for the congestion window. Delayed bytes beyond it count as backlog.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/lab/workload"
 )

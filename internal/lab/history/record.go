@@ -3,7 +3,7 @@
 package history
 
 import (
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // Role is the kind of process that wrote a log.

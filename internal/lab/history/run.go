@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // RunFileName is the file of a Run in a history directory.

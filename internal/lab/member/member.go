@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/daemon"
-	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/history"
-	"bilvane.example/evpn/internal/node"
 )
 
 // member implements daemon.Lab.

@@ -8,13 +8,13 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/daemon"
-	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/lab/workload"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/rack"
 )
 

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/archive"
 	"bilvane.example/evpn/internal/lab/check"
 	"bilvane.example/evpn/internal/lab/history"

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/testtier"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/testtier"
 )
 
 // joinMembers gives host i a clock that is i hours ahead of the first host's.

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 // issueCertificate gives router a certificate if the scenario has TLS. The authority is that of all

@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"time"
 
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 // commandMargin is the end of the load in which Options.LoadCommand may no longer run. With the 5 s

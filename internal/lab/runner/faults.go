@@ -10,13 +10,13 @@ import (
 	"strings"
 	"syscall"
 
-	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 // injection is a fault that has been applied.

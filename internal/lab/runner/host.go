@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"strconv"
 	"time"
 
-	"bilvane.example/evpn/internal/driver"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 const (

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/multihost"
@@ -17,6 +16,7 @@ import (
 	"bilvane.example/evpn/internal/lab/rendezvous"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/lab/multihost"
 	"bilvane.example/evpn/internal/lab/rendezvous"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/pki"
 )
 
 // HostOptions selects this machine's part of a lab that spans several.

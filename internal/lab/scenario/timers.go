@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/tuning"
+	"bilvane.example/evpn/internal/core/tuning"
 )
 
 const (

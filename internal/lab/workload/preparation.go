@@ -3,9 +3,9 @@ package workload
 import (
 	"errors"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/plan"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/rack"
 )
 

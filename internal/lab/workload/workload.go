@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/rack"
 )
 

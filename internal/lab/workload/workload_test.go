@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 

@@ -1,0 +1,282 @@
+package wire
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// Incarnation identifies one life of a replica's table. It is never zero.
+type Incarnation uint64
+
+// Cursor is a position in a reflector's change log. Its holder has been sent the first Index changes, and
+// an Offer for each of the first OfferedCount changes that were not logged.
+type Cursor struct {
+	Incarnation         Incarnation
+	Index, OfferedCount uint64
+}
+
+// Follow lists, before a switch's Introduction, the tenant segments that its cursor applies to.
+// A long list is encoded as several messages.
+type Follow struct{ VNIs []fabric.VNI }
+
+// Introduction starts replication. No record is sent before the peer's has arrived.
+type Introduction struct {
+	Incarnation Incarnation
+	// Uptime is how long ago a switch last lost its table.
+	Uptime time.Duration
+	Floor  fabric.Timestamp
+	// Cursor is the sender's position in the receiver's log, or zero.
+	Cursor Cursor
+}
+
+// Progress describes the stream up to here. A switch sends only Floor.
+type Progress struct {
+	Cursor Cursor
+	// Floor is the sender's collection floor. No later record is one that a tombstone below it has withdrawn.
+	Floor fabric.Timestamp
+	// VerifiedAt is the time before which the stream has carried or offered every tombstone above Floor.
+	VerifiedAt fabric.Timestamp
+	// StoredAt is the same for the sender's disk.
+	StoredAt fabric.Timestamp
+	// HasHeardSwitches means that each of the sender's switches has told it its floor.
+	HasHeardSwitches bool
+}
+
+// SegmentDigest summarizes the addresses, bindings and tombstones of one tenant segment.
+type SegmentDigest struct {
+	VNI         fabric.VNI
+	RecordCount uint32
+	Digest      uint64
+}
+
+// Offer lists tenant segments that may have records which the stream has not carried. The receiver sends a
+// Subscribe for those that differ from its own. A long list is encoded as several messages.
+type Offer struct{ Segments []SegmentDigest }
+
+// SegmentsComplete follows the differing buckets that answer a Subscribe.
+type SegmentsComplete Offer
+
+// Marker asks for a MarkerAck behind everything that the receiver holds.
+type Marker struct {
+	ID uint64
+	// Asked lists, in ascending order, the reflectors that get a marker from someone else. The receiver first
+	// flushes its switches and every other reflector. If Asked is empty, it flushes no source. A switch is sent
+	// the reflectors that the sender has flushed.
+	Asked []fabric.RouterID
+	// Answered lists, in ascending order, the reflectors that the origin has lost after their answer. The receiver flushes
+	// only those with which it has a session.
+	Answered []fabric.RouterID
+	// Age is how long before the arrival the earliest flush of a switch may be.
+	Age time.Duration
+	// Scope lists the only tenant segments that a reflector must flush and offer. If it is empty, it means all.
+	Scope []fabric.VNI
+	// NeedsRoutes tells a switch that the reflectors may have lost live records below the floor. One without a
+	// table advertises the VMs of its racks before it answers.
+	NeedsRoutes bool
+}
+
+// MaxScopeLength bounds Marker.Scope.
+const MaxScopeLength = 256
+
+// MarkerAck answers the Marker with this ID.
+type MarkerAck struct {
+	ID uint64
+	// IsAborted means that the reflectors which the sender had to ask have changed. The Marker must be repeated.
+	IsAborted bool
+	// IsPartial means that a reflector has omitted silent sources. All of them are skipped after Wait, unless it sends a Revocation.
+	IsPartial bool
+	Wait      time.Duration
+}
+
+// Revocation tells a reflector that a source which a MarkerAck has omitted is in reach again.
+type Revocation struct{}
+
+// Readiness tells a switch how complete the reflector is. It is sent whenever a field changes.
+type Readiness struct {
+	// IsComplete means that the reflector has flushed or skipped every source since it and the switch started.
+	IsComplete bool
+	// IsProvisional means that a skipped source has been in reach since, and has not been silent for the timeout again.
+	// That completes no starting switch. Without IsComplete, the reflector has flushed every source that is not silent,
+	// and gives partial answers to joins. A switch sends a Readiness with only this field to accept those.
+	IsProvisional bool
+	// CopyEpoch is zero unless the reflector takes the switch's copies of other racks' records. It changes
+	// whenever some may have been ignored.
+	CopyEpoch uint32
+	// Unreached lists the reflectors that were skipped.
+	Unreached []fabric.RouterID
+}
+
+func (*Follow) isMessage()           {}
+func (*Introduction) isMessage()     {}
+func (*Progress) isMessage()         {}
+func (*Offer) isMessage()            {}
+func (*SegmentsComplete) isMessage() {}
+func (*Marker) isMessage()           {}
+func (*MarkerAck) isMessage()        {}
+func (*Revocation) isMessage()       {}
+func (*Readiness) isMessage()        {}
+
+const segmentDigestLength = 15
+
+func (output writer) putTimestamp(value fabric.Timestamp) writer {
+	return output.putInteger(uint64(value), 8)
+}
+
+func (output writer) putCursor(cursor Cursor) writer {
+	return output.putInteger(uint64(cursor.Incarnation), 8).putInteger(cursor.Index, 8).putInteger(cursor.OfferedCount, 8)
+}
+
+func (output writer) putDigests(kind subtype, offer *Offer) writer {
+	for segments := range slices.Chunk(offer.Segments, maxPayloadLength/segmentDigestLength) {
+		output = output.begin(kind).putInteger(uint64(len(segments)), 2)
+		for _, segment := range segments {
+			output = output.putInteger(uint64(segment.VNI), 3).putInteger(uint64(segment.RecordCount), 4).putInteger(segment.Digest, 8)
+		}
+		output = output.end()
+	}
+	return output
+}
+
+func appendReplication(output writer, message Message) writer {
+	switch message := message.(type) {
+	case *Follow:
+		for vnis := range slices.Chunk(message.VNIs, MaxListLength) {
+			output, _ = putList(output.begin(subtypeFollow), vnis, MaxListLength)
+			output = output.end()
+		}
+		return output
+	case *Suspects:
+		return output.putRecords(subtypeSuspects, &message.Origin, message.Records)
+	case *Denial:
+		return output.putRecords(subtypeDenial, nil, message.Records)
+	case *Gaps:
+		output = output.begin(subtypeGaps)
+		output.buffer = append(output.buffer, message.Gaps...)
+	case *Offer:
+		return output.putDigests(subtypeOffer, message)
+	case *SegmentsComplete:
+		return output.putDigests(subtypeSegmentsComplete, (*Offer)(message))
+	case *Introduction:
+		output = output.begin(subtypeIntroduction).putInteger(uint64(message.Incarnation), 8).putInteger(uint64(message.Uptime), 8).
+			putTimestamp(message.Floor).putCursor(message.Cursor)
+	case *Progress:
+		output = output.begin(subtypeProgress).putCursor(message.Cursor).putTimestamp(message.Floor).
+			putTimestamp(message.VerifiedAt).putTimestamp(message.StoredAt).putBool(message.HasHeardSwitches)
+	case *Marker:
+		output, _ = putList(output.begin(subtypeMarker).putInteger(message.ID, 8), message.Asked, MaxListLength)
+		output, _ = putList(output, message.Answered, MaxListLength)
+		output, _ = putList(output.putInteger(uint64(message.Age), 8), message.Scope, MaxScopeLength)
+		output = output.putBool(message.NeedsRoutes)
+	case *MarkerAck:
+		output = output.begin(subtypeMarkerAck).putInteger(message.ID, 8).putBool(message.IsAborted).putBool(message.IsPartial).putInteger(uint64(message.Wait), 8)
+	case *Revocation:
+		output = output.begin(subtypeRevocation)
+	case *Readiness:
+		output = output.begin(subtypeReadiness).putBool(message.IsComplete).putBool(message.IsProvisional).putInteger(uint64(message.CopyEpoch), 4)
+		output, _ = putList(output, message.Unreached, MaxListLength)
+	case *Numbering:
+		output = output.begin(subtypeNumbering).putInteger(message.First, 8).putInteger(uint64(message.Count), 4)
+	case *ReceiptRequest:
+		output = output.begin(subtypeReceiptRequest)
+	case *Receipts:
+		output = output.begin(subtypeReceipts).putReceipts(message)
+	default:
+		panic("wire: a Message type has no encoding")
+	}
+	return output.end()
+}
+
+func (input *reader) readCursor() Cursor {
+	return Cursor{Incarnation: Incarnation(input.readInteger(8)), Index: input.readInteger(8), OfferedCount: input.readInteger(8)}
+}
+
+func (input *reader) readDigests(offer *Offer) *Offer {
+	offer.Segments = offer.Segments[:0]
+	for count := input.readInteger(2); count > 0 && !input.isInvalid; count-- {
+		segment := SegmentDigest{VNI: fabric.VNI(input.readInteger(3)), RecordCount: uint32(input.readInteger(4)), Digest: input.readInteger(8)}
+		input.require(isValidVNI(segment.VNI))
+		offer.Segments = append(offer.Segments, segment)
+	}
+	input.require(len(offer.Segments) > 0)
+	return offer
+}
+
+// replicationStorage holds the last decoded message of each type in this file.
+type replicationStorage struct {
+	follow       Follow
+	introduction Introduction
+	progress     Progress
+	offer        Offer
+	gaps         Gaps
+	suspects     Suspects
+	denial       Denial
+	marker       Marker
+	markerAck    MarkerAck
+	readiness    Readiness
+	numbering    Numbering
+	receipts     Receipts
+}
+
+// readReplication returns nil unless kind is a message of this file.
+func (storage *replicationStorage) readReplication(input *reader, kind subtype) Message {
+	switch kind {
+	case subtypeFollow:
+		storage.follow.VNIs = readList(input, storage.follow.VNIs, isValidVNI)
+		input.require(len(storage.follow.VNIs) > 0)
+		return &storage.follow
+	case subtypeSuspects:
+		storage.suspects.Origin = Origin{fabric.Span{Start: input.readTimestamp(), End: input.readTimestamp()}, input.readBool(), input.readBool()}
+		input.readRecords(&storage.suspects.Records)
+		return &storage.suspects
+	case subtypeDenial:
+		input.readRecords(&storage.denial.Records)
+		return &storage.denial
+	case subtypeGaps:
+		return input.readGaps(&storage.gaps)
+	case subtypeOffer:
+		return input.readDigests(&storage.offer)
+	case subtypeSegmentsComplete:
+		return (*SegmentsComplete)(input.readDigests(&storage.offer))
+	case subtypeIntroduction:
+		storage.introduction = Introduction{
+			Incarnation: Incarnation(input.readInteger(8)), Uptime: time.Duration(input.readInteger(8)), Floor: input.readTimestamp(), Cursor: input.readCursor(),
+		}
+		input.require(storage.introduction.Incarnation != 0 && storage.introduction.Uptime >= 0)
+		return &storage.introduction
+	case subtypeProgress:
+		storage.progress = Progress{
+			Cursor: input.readCursor(), Floor: input.readTimestamp(), VerifiedAt: input.readTimestamp(), StoredAt: input.readTimestamp(),
+			HasHeardSwitches: input.readBool(),
+		}
+		return &storage.progress
+	case subtypeMarker:
+		marker := &storage.marker
+		marker.ID, marker.Asked = input.readInteger(8), readList(input, marker.Asked, isValidRouterID)
+		marker.Answered, marker.Age = readList(input, marker.Answered, isValidRouterID), time.Duration(input.readInteger(8))
+		marker.Scope, marker.NeedsRoutes = readList(input, marker.Scope, isValidVNI), input.readBool()
+		input.require(slices.IsSorted(marker.Asked) && slices.IsSorted(marker.Answered) && marker.Age >= 0 && len(marker.Scope) <= MaxScopeLength)
+		return marker
+	case subtypeMarkerAck:
+		storage.markerAck = MarkerAck{ID: input.readInteger(8), IsAborted: input.readBool(), IsPartial: input.readBool(), Wait: time.Duration(input.readInteger(8))}
+		input.require(storage.markerAck.Wait >= 0 && storage.markerAck.Wait <= math.MaxInt64/2)
+		return &storage.markerAck
+	case subtypeRevocation:
+		return &Revocation{}
+	case subtypeReadiness:
+		readiness := &storage.readiness
+		readiness.IsComplete, readiness.IsProvisional, readiness.CopyEpoch = input.readBool(), input.readBool(), uint32(input.readInteger(4))
+		readiness.Unreached = readList(input, readiness.Unreached, isValidRouterID)
+		return readiness
+	case subtypeNumbering:
+		storage.numbering = Numbering{First: input.readInteger(8), Count: uint32(input.readInteger(4))}
+		return &storage.numbering
+	case subtypeReceiptRequest:
+		return &ReceiptRequest{}
+	case subtypeReceipts:
+		return input.readReceipts(&storage.receipts)
+	}
+	return nil
+}

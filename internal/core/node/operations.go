@@ -1,0 +1,132 @@
+package node
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// LatencyBounds holds the inclusive upper bound of each bucket of a LatencyHistogram but the last.
+var LatencyBounds = [...]time.Duration{
+	5 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond,
+	250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2500 * time.Millisecond, 10 * time.Second,
+}
+
+// LatencyHistogram counts samples per bucket. The counts are not cumulative.
+type LatencyHistogram struct {
+	Counts     [len(LatencyBounds) + 1]uint64 `json:"counts"`
+	SumSeconds float64                        `json:"sum_s"`
+}
+
+// AddSample counts the age of a record at fabric time now. It ignores a sequence number that is more
+// than a minute from now, which is an old record or a counter rather than the time of a change.
+func (histogram *LatencyHistogram) AddSample(now fabric.Timestamp, sequence fabric.Sequence) {
+	latency := time.Duration(now - fabric.Timestamp(sequence))
+	if latency.Abs() > time.Minute {
+		return
+	}
+	index := 0
+	for index < len(LatencyBounds) && latency > LatencyBounds[index] {
+		index++
+	}
+	histogram.Counts[index]++
+	histogram.SumSeconds += max(latency, 0).Seconds()
+}
+
+// AddReplacement is AddSample for a record that replaces one with the sequence number previous. A node
+// without fabric time, such as a starting switch, increments previous, which is the time of the change before.
+// No two changes with a time of their own are within a microsecond.
+func (histogram *LatencyHistogram) AddReplacement(now fabric.Timestamp, previous, sequence fabric.Sequence) {
+	if sequence >= previous+fabric.Sequence(time.Microsecond) {
+		histogram.AddSample(now, sequence)
+	}
+}
+
+// AddressChange is one entry of a reflector's change log.
+type AddressChange struct {
+	fabric.Address
+	AppliedAt fabric.Timestamp `json:"applied_at"`
+}
+
+// Election explains a switch's choice of the designated forwarder of one tenant segment on one rack.
+type Election struct {
+	VNI fabric.VNI `json:"vni"`
+	// Forwarder is zero if no attachment is usable.
+	Forwarder  fabric.RouterID `json:"designated_forwarder"`
+	Reason     string          `json:"reason"`
+	Candidates []Candidate     `json:"candidates"`
+}
+
+// Candidate is one attachment in an Election.
+type Candidate struct {
+	Switch fabric.RouterID `json:"switch"`
+	// Rank is up, standby, unreachable or down. It takes precedence over Weight.
+	Rank   string `json:"rank"`
+	Weight uint32 `json:"weight"`
+}
+
+// BFDSessionInfo describes one BFD session of a switch or reflector.
+type BFDSessionInfo struct {
+	// Peer is a router ID, or "rack N".
+	Peer    string          `json:"peer"`
+	Address fabric.Endpoint `json:"address"`
+	State   string          `json:"state"`
+	// Attachment is the advertised state of a rack link, and IsDrained whether it is under maintenance.
+	Attachment string `json:"attachment,omitempty"`
+	IsDrained  bool   `json:"drained,omitempty"`
+}
+
+// Departure is a prepared migration that Rack has announced to a switch.
+type Departure struct {
+	fabric.Key
+	Rack       fabric.RackID `json:"rack"`
+	TargetRack fabric.RackID `json:"to_rack"`
+	// AgeSeconds is the time since the last announcement.
+	AgeSeconds float64 `json:"age_seconds"`
+}
+
+// Duplicate is an address whose VM answers in Rack although OtherRack has claimed it.
+type Duplicate struct {
+	fabric.Key
+	Rack         fabric.RackID `json:"rack"`
+	OtherRack    fabric.RackID `json:"other_rack"`
+	ReclaimCount int           `json:"reclaims"`
+	// IsFrozen means that the switch does not advertise the address for Rack.
+	IsFrozen bool `json:"frozen"`
+}
+
+// TraceStep is what one switch would do with one packet.
+type TraceStep struct {
+	// Delivered lists the racks that get the frame.
+	Delivered []fabric.RackID `json:"delivered,omitempty"`
+	Tunneled  []TracedCopy    `json:"tunneled,omitempty"`
+	// Drops holds the name of each DropReason, or no_forwarder for a rack that misses a broadcast.
+	Drops []string `json:"drops,omitempty"`
+	// IsHeld means that the packet has no path, and would wait while the switch searches for one.
+	IsHeld bool `json:"held,omitempty"`
+}
+
+// TracedCopy is a tunnel packet of a TraceStep.
+type TracedCopy struct {
+	To       fabric.RouterID `json:"to"`
+	Racks    []fabric.RackID `json:"racks"`
+	Datagram []byte          `json:"datagram"`
+	// IsVXLAN means that To is a third-party switch, where the trace ends.
+	IsVXLAN bool `json:"vxlan,omitempty"`
+}
+
+// Capture holds the frames that crossed a link since the previous read.
+type Capture struct {
+	Frames []CapturedFrame `json:"frames"`
+	// DropCount counts the frames that did not fit the capture buffer. They were still forwarded.
+	DropCount int `json:"dropped"`
+	// IsFirstRead means that this read has started the capture, so earlier frames are neither listed nor counted.
+	IsFirstRead bool `json:"first_read,omitempty"`
+}
+
+// CapturedFrame is one Ethernet frame.
+type CapturedFrame struct {
+	At   fabric.Timestamp `json:"at"`
+	VNI  fabric.VNI       `json:"vni"`
+	Data []byte           `json:"data"`
+}

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/codec/bgp"
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+const benchmarkAddressCount, benchmarkSegmentCount = 200_000, 200
+
+func getBenchmarkKey(index int) fabric.Key {
+	return fabric.Key{VNI: testVNI + fabric.VNI(index%benchmarkSegmentCount), MAC: testMAC + fabric.MAC(index)}
+}
+
+func measureHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+// reportWork advances the gateway until it is idle, and reports the total and the longest call.
+func reportWork(b *testing.B, r *testReflector, phase string) {
+	var total, longest time.Duration
+	for isBusy := true; isBusy; {
+		start := time.Now()
+		isBusy = r.gateway.Advance(r.now) <= r.now
+		total, longest = total+time.Since(start), max(longest, time.Since(start))
+	}
+	b.ReportMetric(total.Seconds()*1000, phase+"-ms")
+	b.ReportMetric(longest.Seconds()*1000, phase+"-longest-ms")
+}
+
+func BenchmarkExport(b *testing.B) {
+	for b.Loop() {
+		f := newFixture(b, 1)
+		r, before := f.reflectors[0], measureHeap()
+		r.exported = nil
+		for index := range benchmarkAddressCount {
+			f.claimAddress(getBenchmarkKey(index), 1, fabric.IPv4(1+index))
+		}
+		reportWork(b, r, "load")
+		b.ReportMetric((measureHeap()-before)/benchmarkAddressCount, "B/address")
+		f.setLink(1, firstSwitch, fabric.LinkDown)
+		reportWork(b, r, "failure")
+	}
+}
+
+func BenchmarkImport(b *testing.B) {
+	for b.Loop() {
+		f := newConnectedFixture(b, 1)
+		r, before := f.reflectors[0], measureHeap()
+		for index := range benchmarkAddressCount {
+			r.receive(lowVTEP, newMACRoute(lowVTEP, getBenchmarkKey(index), testESI, bgp.NewMobility(0)).encodeAdvertisement())
+		}
+		reportWork(b, r, "load")
+		f.runFor(time.Minute)
+		b.ReportMetric((measureHeap()-before)/benchmarkAddressCount, "B/address")
+		r.receive(lowVTEP, newSegmentRoute(lowVTEP, 0).encodeAdvertisement())
+		reportWork(b, r, "attachment")
+	}
+}

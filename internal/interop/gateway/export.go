@@ -1,0 +1,309 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// exporter derives standard routes from the records of the fabric's own racks.
+type exporter struct {
+	advertised map[fabric.Key]advertisement
+	racks      map[fabric.RackID]*exportedRack
+	claims     map[claimKey]ipClaims
+	// floodCounts counts the racks for which a switch has a type 3 route in a tenant segment.
+	floodCounts map[floodKey]int
+
+	addresses  workQueue[fabric.Key]
+	staleRacks workQueue[fabric.RackID]
+	// rescans holds the tenant segments in which the next hop of a rack, or the owner of an IPv4 address, has changed.
+	rescans workQueue[fabric.VNI]
+
+	// routeCount counts the routes of one exportChanges.
+	routeCount                       int
+	nlri, attributes, encodedMessage []byte
+}
+
+// advertisement is what standard speakers have been told of one address.
+type advertisement struct {
+	rack     fabric.RackID
+	mobility uint32
+	ips      []boundIP
+	// nextHop is zero if the address has no type 2 route, and only makes its rack host the tenant segment.
+	nextHop fabric.RouterID
+	// claimedIP is the Address.IP that exporter.claims counts.
+	claimedIP fabric.IPv4
+}
+
+type boundIP struct {
+	ip       fabric.IP
+	isRouter bool
+}
+
+// hasEqualAttributes reports whether the routes that both have are equal.
+func (left *advertisement) hasEqualAttributes(right *advertisement) bool {
+	return left.rack == right.rack && left.mobility == right.mobility && left.nextHop == right.nextHop
+}
+
+type floodKey struct {
+	switchID fabric.RouterID
+	vni      fabric.VNI
+}
+
+// exportedRack is a rack with live addresses in shared tenant segments.
+type exportedRack struct {
+	id            fabric.RackID
+	addressCounts map[fabric.VNI]int
+	// blocks holds the keys of addressCounts, grouped by per-ES route.
+	blocks map[uint16][]fabric.VNI
+	// aliases have type 1 routes for the rack. flooders also holds the switches on standby, any of
+	// which may become the designated forwarder.
+	aliases, flooders []fabric.RouterID
+	// nextHops is aliases unless that is empty. The type 2 routes then remain, so that a third-party
+	// switch still numbers a move above them.
+	nextHops []fabric.RouterID
+}
+
+func newExporter() exporter {
+	return exporter{
+		advertised: map[fabric.Key]advertisement{}, racks: map[fabric.RackID]*exportedRack{},
+		claims: map[claimKey]ipClaims{}, floodCounts: map[floodKey]int{},
+	}
+}
+
+func (e *exporter) hasWork() bool {
+	return e.staleRacks.getLength()+e.addresses.getLength()+e.rescans.getLength() > 0
+}
+
+// exportChanges handles attachments first, so that a mass withdrawal waits for no address.
+func (g *Gateway) exportChanges() {
+	e := &g.exporter
+	for e.routeCount = 0; e.routeCount < workBudget; e.routeCount++ {
+		switch {
+		case e.staleRacks.getLength() > 0:
+			if rack := e.racks[e.staleRacks.takeFirst()]; rack != nil {
+				g.exportAttachments(rack)
+			}
+		case e.addresses.getLength() > 0:
+			g.exportAddress(e.addresses.takeFirst())
+		case e.rescans.getLength() > 0:
+			g.rescanSegment(e.rescans.takeFirst())
+		default:
+			return
+		}
+	}
+}
+
+// selectNextHop elects as the switches do, so the loss of one switch changes only its own routes.
+func (rack *exportedRack) selectNextHop(vni fabric.VNI) (winner fabric.RouterID) {
+	digest := fabric.ComputeElectionDigest(vni, rack.id.ESI())
+	for _, candidate := range rack.nextHops {
+		if winner == 0 || digest.Prefers(candidate, winner) {
+			winner = candidate
+		}
+	}
+	return winner
+}
+
+func (g *Gateway) exportAddress(key fabric.Key) {
+	e, record := &g.exporter, g.getRecord(key)
+	previous, current := e.advertised[key], advertisement{}
+	if location := record.Location(); location != fabric.NoRack && g.importer.racks[location] == nil {
+		current = advertisement{rack: location, mobility: record.GetMobilityAt(location), claimedIP: record.IP}
+		if location != previous.rack {
+			g.addToRack(location, key.VNI)
+		}
+		if packet.IsValidKey(key) {
+			current.nextHop = e.racks[location].selectNextHop(key.VNI)
+		}
+	}
+	if current.claimedIP != previous.claimedIP {
+		e.countClaim(key, previous.claimedIP, -1)
+		e.countClaim(key, current.claimedIP, 1)
+	}
+	if current.nextHop != 0 {
+		current.ips = e.listIPs(g.table.GetTable(key.VNI).Bindings, &record)
+	}
+	g.replaceMACRoutes(key, &previous, &current)
+	if previous.rack != fabric.NoRack && previous.rack != current.rack {
+		g.removeFromRack(e.racks[previous.rack], key.VNI)
+	}
+	if e.advertised[key] = current; current.rack == fabric.NoRack {
+		delete(e.advertised, key)
+	}
+}
+
+// listIPs returns the IPs of a live address. The binding of an IP, if there is one, overrides Address.IP.
+func (e *exporter) listIPs(bindings *table.Bindings, record *fabric.Address) (ips []boundIP) {
+	if _, isBound := bindings.Get(record.IP.ToIP()); !isBound && e.claims[claimKey{record.VNI, record.IP}].count == 1 {
+		ips = append(ips, boundIP{ip: record.IP.ToIP()})
+	}
+	for _, ip := range bindings.ListByMAC(record.MAC) {
+		binding, _ := bindings.Get(ip)
+		ips = append(ips, boundIP{ip, binding.IsRouter})
+	}
+	return ips
+}
+
+func (g *Gateway) addToRack(id fabric.RackID, vni fabric.VNI) {
+	rack := g.exporter.racks[id]
+	if rack == nil {
+		rack = &exportedRack{id: id, addressCounts: map[fabric.VNI]int{}, blocks: map[uint16][]fabric.VNI{}}
+		g.exporter.racks[id] = rack
+		g.exportAttachments(rack)
+	}
+	if rack.addressCounts[vni]++; rack.addressCounts[vni] == 1 {
+		rack.blocks[getBlock(vni)] = append(rack.blocks[getBlock(vni)], vni)
+		g.exportHosting(rack, vni, true)
+	}
+}
+
+func (g *Gateway) removeFromRack(rack *exportedRack, vni fabric.VNI) {
+	if rack.addressCounts[vni]--; rack.addressCounts[vni] > 0 {
+		return
+	}
+	delete(rack.addressCounts, vni)
+	block := getBlock(vni)
+	if rack.blocks[block] = slices.DeleteFunc(rack.blocks[block], func(other fabric.VNI) bool { return other == vni }); len(rack.blocks[block]) == 0 {
+		delete(rack.blocks, block)
+	}
+	if g.exportHosting(rack, vni, false); len(rack.addressCounts) == 0 {
+		delete(g.exporter.racks, rack.id)
+		delete(g.cutOff.racks, rack.id)
+	}
+}
+
+// exportHosting follows the first or the last address of rack in vni.
+func (g *Gateway) exportHosting(rack *exportedRack, vni fabric.VNI, isHosted bool) {
+	for _, switchID := range rack.aliases {
+		g.setSegmentRoute(switchID, rack.id, getBlock(vni), rack.blocks[getBlock(vni)])
+		g.setAliasRoute(switchID, rack.id, vni, isHosted)
+	}
+	for _, switchID := range rack.flooders {
+		g.countFlooding(floodKey{switchID, vni}, isHosted)
+	}
+}
+
+func (g *Gateway) countFlooding(key floodKey, isAdded bool) {
+	counts := g.exporter.floodCounts
+	if isAdded {
+		if counts[key]++; counts[key] == 1 {
+			g.setMulticastRoute(key, true)
+		}
+	} else if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
+		g.setMulticastRoute(key, false)
+	}
+}
+
+// classifyAttachments returns the reachable switches of the best state, those with any working link,
+// and all. A switch of a cutOffRack counts as reachable while it answers path requests.
+func (g *Gateway) classifyAttachments(id fabric.RackID) (best, working, all []fabric.RouterID) {
+	for _, attachment := range g.table.GetAttachments(id) {
+		if attachment.Endpoint.IsThirdParty() {
+			// The rack belongs to a VTEP that this reflector's configuration lacks.
+			continue
+		}
+		if all = append(all, attachment.Switch); attachment.State != fabric.LinkDown && g.table.IsReachable(attachment.Switch) || g.cutOff.hasReply(&attachment) {
+			if working = append(working, attachment.Switch); attachment.State == fabric.LinkUp {
+				best = append(best, attachment.Switch)
+			}
+		}
+	}
+	if len(best) == 0 {
+		best = working
+	}
+	return best, working, all
+}
+
+func (g *Gateway) exportAttachments(rack *exportedRack) {
+	g.updateCutOffRack(rack.id)
+	aliases, flooders, nextHops := g.classifyAttachments(rack.id)
+	if len(aliases) > 0 {
+		nextHops = aliases
+	}
+	if slices.Equal(aliases, rack.aliases) && slices.Equal(flooders, rack.flooders) && slices.Equal(nextHops, rack.nextHops) {
+		return
+	}
+	vnis, previous := slices.Sorted(maps.Keys(rack.addressCounts)), *rack
+	rack.aliases, rack.flooders, rack.nextHops = aliases, flooders, nextHops
+	visitChanges(previous.aliases, aliases, func(switchID fabric.RouterID, isAdded bool) {
+		for _, block := range slices.Sorted(maps.Keys(rack.blocks)) {
+			if isAdded {
+				g.setSegmentRoute(switchID, rack.id, block, rack.blocks[block])
+			} else {
+				g.setSegmentRoute(switchID, rack.id, block, nil)
+			}
+		}
+		for _, vni := range vnis {
+			g.setAliasRoute(switchID, rack.id, vni, isAdded)
+		}
+	})
+	visitChanges(previous.flooders, flooders, func(switchID fabric.RouterID, isAdded bool) {
+		for _, vni := range vnis {
+			g.countFlooding(floodKey{switchID, vni}, isAdded)
+		}
+	})
+	for _, vni := range vnis {
+		if rack.selectNextHop(vni) != previous.selectNextHop(vni) {
+			g.exporter.rescans.add(vni)
+		}
+	}
+}
+
+// visitChanges visits the additions first, so that a rack is never without a route in between.
+func visitChanges(previous, current []fabric.RouterID, visit func(switchID fabric.RouterID, isAdded bool)) {
+	for _, switchID := range current {
+		if !slices.Contains(previous, switchID) {
+			visit(switchID, true)
+		}
+	}
+	for _, switchID := range previous {
+		if !slices.Contains(current, switchID) {
+			visit(switchID, false)
+		}
+	}
+}
+
+// rescanSegment queues the addresses of vni whose next hop is out of date, or whose IPv4 address has a binding.
+func (g *Gateway) rescanSegment(vni fabric.VNI) {
+	const addressesPerRoute = 8
+	e, segment, nextHops := &g.exporter, g.table.GetTable(vni), map[fabric.RackID]fabric.RouterID{}
+	if segment == nil {
+		// Its last record has been collected.
+		return
+	}
+	e.routeCount += segment.CountLive() / addressesPerRoute
+	segment.VisitLive(func(mac fabric.MAC, id fabric.RackID) {
+		if rack, key := e.racks[id], (fabric.Key{VNI: vni, MAC: mac}); rack != nil {
+			if nextHops[id] == 0 {
+				nextHops[id] = rack.selectNextHop(vni)
+			}
+			if e.advertised[key].nextHop != nextHops[id] {
+				e.addresses.add(key)
+			}
+		}
+	})
+	if segment.Bindings != nil {
+		segment.VisitIPs(func(mac fabric.MAC, ip fabric.IPv4) {
+			if _, isBound := segment.Bindings.Get(ip.ToIP()); isBound {
+				e.addresses.add(fabric.Key{VNI: vni, MAC: mac})
+			}
+		})
+	}
+}
+
+// isOutranked reports whether a third-party path replaces record, which is in one of the fabric's own
+// racks (RFC 7432 section 15). A rack without a usable switch always loses, because a third-party switch
+// may have ignored its routes. A record that has never moved is exported without MAC Mobility, and loses to any live
+// route, because GoBGP gives a first move the number 0 or none. Its rack then probes the VM, and reclaims it with the number 1.
+func (g *Gateway) isOutranked(record *fabric.Address, rival *path) bool {
+	rack := exportedRack{id: record.Rack}
+	rack.nextHops, _, _ = g.classifyAttachments(record.Rack)
+	return len(rack.nextHops) == 0 || record.Mobility == 0 && !rival.isExpired() ||
+		cmp.Or(cmp.Compare(rival.getMobility(), record.GetMobilityAt(record.Rack)), cmp.Compare(rack.selectNextHop(record.VNI), rival.vtep.Address)) > 0
+}

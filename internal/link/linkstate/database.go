@@ -1,0 +1,131 @@
+// Package linkstate derives, from the reflectors' Adjacency records, which reflectors and switches are reachable.
+// A record counts only while its reflector is connected to this one through adjacencies that both ends report,
+// so no record needs a lifetime.
+package linkstate
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// View is the result of the last Update. Its lists are sorted, and replaced rather than modified.
+type View struct {
+	// Component holds this reflector and those that it is connected to, directly or through others.
+	Component []fabric.RouterID
+	// Reachable holds the switches that the component hears. ReachableVersion counts its changes.
+	Reachable        []fabric.RouterID
+	ReachableVersion uint64
+	// Missing is the union of the component's Missing lists.
+	Missing []fabric.RouterID
+	// IsPartial means that some reflectors of the component have no session with each other, and HasLag that some session lags.
+	IsPartial, HasLag bool
+}
+
+// Changes tells which lists of the View an Update has replaced.
+type Changes struct{ Component, Reachable, Missing bool }
+
+// Database holds the latest record of each reflector.
+type Database struct {
+	View
+	self        fabric.RouterID
+	adjacencies map[fabric.RouterID]*wire.Adjacency
+	isStale     bool
+}
+
+// NewDatabase returns a database that has only an empty record of self.
+func NewDatabase(self fabric.RouterID) Database {
+	return Database{View: View{Component: []fabric.RouterID{self}}, self: self, adjacencies: map[fabric.RouterID]*wire.Adjacency{self: {Reflector: self}}}
+}
+
+// GetAdjacency returns the record of id, or nil.
+func (d *Database) GetAdjacency(id fabric.RouterID) *wire.Adjacency { return d.adjacencies[id] }
+
+// ListAdjacencies yields the records in ascending order of their reflectors.
+func (d *Database) ListAdjacencies() iter.Seq[*wire.Adjacency] {
+	return func(yield func(*wire.Adjacency) bool) {
+		for _, id := range slices.Sorted(maps.Keys(d.adjacencies)) {
+			if !yield(d.adjacencies[id]) {
+				return
+			}
+		}
+	}
+}
+
+// SetAdjacency keeps adjacency as the record of its reflector.
+func (d *Database) SetAdjacency(adjacency *wire.Adjacency) {
+	d.adjacencies[adjacency.Reflector], d.isStale = adjacency, true
+}
+
+// DeleteAdjacency forgets another reflector.
+func (d *Database) DeleteAdjacency(id fabric.RouterID) {
+	delete(d.adjacencies, id)
+	d.isStale = true
+}
+
+// IsStale reports whether a record has changed since the last Update.
+func (d *Database) IsStale() bool { return d.isStale }
+
+// Hears reports whether the record of reflector lists other.
+func (d *Database) Hears(reflector, other fabric.RouterID) bool {
+	adjacency := d.adjacencies[reflector]
+	return adjacency != nil && fabric.ContainsSorted(adjacency.Reflectors, other)
+}
+
+// LacksSession reports whether id is not heard by some third reflector of the component.
+func (d *Database) LacksSession(id fabric.RouterID) bool {
+	return d.IsPartial && slices.ContainsFunc(d.Component, func(other fabric.RouterID) bool { return other != id && other != d.self && !d.Hears(other, id) })
+}
+
+// HearsPromptly reports whether the record of reflector lists other, and not as lagging.
+func (d *Database) HearsPromptly(reflector, other fabric.RouterID) bool {
+	return d.Hears(reflector, other) && !fabric.ContainsSorted(d.adjacencies[reflector].Lagging, other)
+}
+
+// IsNearestPeer reports whether this reflector is among the count that id hears and that are nearest to it, in
+// the ring of their router IDs. It is also true if the record of id does not list this one.
+func (d *Database) IsNearestPeer(id fabric.RouterID, count int) bool {
+	if !d.Hears(id, d.self) {
+		return true
+	}
+	peers := d.adjacencies[id].Reflectors
+	own, _ := slices.BinarySearch(peers, d.self)
+	next, _ := slices.BinarySearch(peers, id)
+	distance := (own - next + len(peers)) % len(peers)
+	return distance < count/2 || distance >= len(peers)-count/2
+}
+
+// Update recomputes the View.
+func (d *Database) Update() (changes Changes) {
+	g := newGraph(slices.Collect(d.ListAdjacencies()))
+	members, edgeCount := g.findComponent(d.self, absent)
+	var component, heard, missing []fabric.RouterID
+	d.isStale, d.IsPartial, d.HasLag = false, edgeCount < len(members)*(len(members)-1), false
+	for _, adjacency := range members {
+		component = append(component, adjacency.Reflector)
+		heard, missing = fabric.MergeSorted(heard, adjacency.Switches), fabric.MergeSorted(missing, adjacency.Missing)
+		d.HasLag = d.HasLag || len(adjacency.Lagging) > 0
+	}
+	slices.Sort(component)
+	reachable := fabric.SubtractSorted(heard, d.subtractCurrent(g, missing))
+	changes = Changes{!slices.Equal(component, d.Component), !slices.Equal(reachable, d.Reachable), !slices.Equal(missing, d.Missing)}
+	if d.Component, d.Missing = component, missing; changes.Reachable {
+		d.Reachable = reachable
+		d.ReachableVersion++
+	}
+	return changes
+}
+
+// subtractCurrent returns the switches of missing that no current record lists. A record that arrives late must
+// not keep a failed switch in use. So a switch that another reflector is missing counts only if its own session,
+// and a chain of sessions from that reflector to this one, do not lag.
+func (d *Database) subtractCurrent(g graph, missing []fabric.RouterID) []fabric.RouterID {
+	current, _ := g.findComponent(d.self, lagging)
+	for index := 0; index < len(current) && len(missing) > 0; index++ {
+		missing = fabric.SubtractSorted(missing, fabric.SubtractSorted(current[index].Switches, current[index].Lagging))
+	}
+	return missing
+}

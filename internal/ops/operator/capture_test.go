@@ -1,0 +1,26 @@
+package operator
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/core/node"
+)
+
+func TestFinishedCaptureIsEnded(t *testing.T) {
+	f := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}
+	var isEnded atomic.Bool
+	target := f.addMockNode(t, "leaf-1", admin.RoleSwitch, getSettledStatus, func(server *admin.Server) {
+		admin.ReadCapture.Handle(server, func(_ context.Context, request admin.CaptureRequest) (node.Capture, error) {
+			isEnded.Store(request.ShouldEnd)
+			return node.Capture{Frames: []node.CapturedFrame{{}}}, nil
+		})
+	})
+	if _, err := f.CaptureLink(t.Context(), target, 1, 0, 1, func() (io.Writer, error) { return io.Discard, nil }); err != nil || !isEnded.Load() {
+		t.Errorf("error is %v and ShouldEnd is %t, expected nil and true", err, isEnded.Load())
+	}
+}

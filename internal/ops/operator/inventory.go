@@ -1,0 +1,39 @@
+package operator
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/ops/deploy"
+	"bilvane.example/evpn/internal/sys/pki"
+)
+
+// OpenInventory returns the nodes of inventory, without asking any. It calls them with credentials.
+func OpenInventory(inventory *deploy.Inventory, credentials *pki.Credentials, timeouts Timeouts) *Fabric {
+	opened := &Fabric{Inventory: inventory, credentials: credentials, Timeouts: timeouts}
+	for _, member := range inventory.ListMembers() {
+		opened.Nodes = append(opened.Nodes, openMember(member, credentials))
+	}
+	return opened
+}
+
+func openMember(member deploy.Member, credentials *pki.Credentials) *Node {
+	return &Node{
+		Name: member.Name, Role: member.Role, RouterID: member.RouterID, Site: member.Site, Host: member.Listen.IP, Racks: member.Racks,
+		Client: admin.NewNetworkClient(member.GetAdminEndpoint(), member.GetIdentity(), credentials), listen: member.Listen,
+	}
+}
+
+// GetCertificateStatus describes the certificate with which the nodes are called. It is nil without an inventory.
+func (f *Fabric) GetCertificateStatus() *pki.CertificateStatus {
+	if f.credentials == nil {
+		return nil
+	}
+	return new(f.credentials.GetStatus())
+}
+
+// ListRackProcesses returns the rack processes that may host rack. An inventory names at most one.
+func (f *Fabric) ListRackProcesses(rack fabric.RackID) []*Node {
+	return slices.DeleteFunc(f.ListNodes(admin.RoleRack), func(member *Node) bool { return f.Inventory != nil && !slices.Contains(member.Racks, rack) })
+}

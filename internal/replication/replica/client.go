@@ -1,0 +1,273 @@
+package replica
+
+import (
+	"cmp"
+	"iter"
+	"math/bits"
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/tuning"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// ClientHost is the switch around a Client. It holds the imports.
+type ClientHost interface {
+	// FindImport returns nil unless vni is imported.
+	FindImport(vni fabric.VNI) *Import
+	// ListImports yields every import, in any order.
+	ListImports() iter.Seq[*Import]
+	// JoinSegment imports vni by Client.Join, or returns nil if it may not.
+	JoinSegment(now fabric.Instant, vni fabric.VNI) *Import
+	// InstallTable follows the replacement of a joining import's empty table by its complete one.
+	InstallTable(now fabric.Instant, imported *Import)
+	// MergeAddress and MergeBinding merge record into a complete import, and report whether it was newer.
+	MergeAddress(now fabric.Instant, imported *Import, record *fabric.Address, isBulk bool) bool
+	MergeBinding(now fabric.Instant, imported *Import, record *fabric.Binding) bool
+	// VerifyAddress advertises the VM of record again if it is in its rack, which is one of this switch's.
+	VerifyAddress(now fabric.Instant, imported *Import, record *fabric.Address)
+	// VerifyJoinRoutes does the same for each acknowledged route of an incomplete import, and reports whether there is one.
+	VerifyJoinRoutes(now fabric.Instant) bool
+	// ReadClock converts an instant to fabric time.
+	ReadClock(at fabric.Instant) fabric.Timestamp
+	// RecordDeletion follows the removal of a live record whose tombstone the switch has missed.
+	RecordDeletion(now fabric.Instant, imported *Import, record *fabric.Address)
+}
+
+// ClientConfig holds what is constant for a Client.
+type ClientConfig struct {
+	// Racks is the set of the switch's racks, which may change.
+	Racks      *table.RackSet
+	ImportsAll bool
+	// Seed differs between the processes of one switch.
+	Seed       uint64
+	Parameters *tuning.Parameters
+}
+
+// feedMask has one bit per Feed.
+type feedMask uint64
+
+// Client is a switch's replica.
+type Client struct {
+	config ClientConfig
+	host   ClientHost
+	feeds  []*Feed
+	floor  fabric.Timestamp
+	// staged holds the imports that wait for a whole copy. Those of changed, or all with isReviewDue, may be ready to ask or commit.
+	staged, changed []*Import
+	isReviewDue     bool
+	// unasked holds the imports that wait for room in a JoinWindow.
+	unasked []*Import
+	joins   joinCache
+	// reviewAt is when the imports that await verdicts are reviewed, or zero.
+	reviewAt     fabric.Instant
+	verification verification
+	// joiningCount counts the imports that are not complete.
+	joiningCount    int
+	hasBeenComplete bool
+	// isLearning follows StartLearning.
+	isLearning bool
+	pending    pendingTable
+	left       leftTables
+	collection collection
+	chunk      chunk
+}
+
+// Import is one imported tenant segment. Its table is empty until it is complete.
+type Import struct {
+	Table
+	// subscribed has the feeds that send every change. confirmed has those whose reflector holds this whole
+	// table, apart from Client.pending.
+	subscribed, confirmed feedMask
+	// offered has the feeds that were offered the table since it became unconfirmed, and queued those with it in Feed.unsent.
+	offered, queued feedMask
+	// unswept has the feeds that were offered the table since the last sweep.
+	unswept feedMask
+	history
+	// lateClaimAt is the last merge of a record that was claimed before verifiedAt. The reflectors may have accepted it only then.
+	lateClaimAt fabric.Timestamp
+	staging     *staging
+	// stagedIndex is the position in Client.staged, while staging is set.
+	stagedIndex int32
+	isComplete  bool
+}
+
+// NewClient returns a replica without feeds or imports.
+func NewClient(config ClientConfig, host ClientHost) *Client {
+	return &Client{config: config, host: host}
+}
+
+// Join initializes imported, which the host must hold from now on, as an empty import of vni. It reports
+// whether that is complete already: once a switch has every tenant segment, any other is new.
+func (c *Client) Join(imported *Import, vni fabric.VNI) (isComplete bool) {
+	*imported = Import{Table: Table{Segment: table.NewSegment(vni)}, isComplete: c.config.ImportsAll && c.hasBeenComplete}
+	if !imported.isComplete {
+		c.joiningCount++
+		c.startStaging(imported)
+		return false
+	}
+	imported.history = imported.skipTo(c.floor)
+	for _, f := range c.feeds {
+		imported.subscribed, imported.confirmed, imported.history = imported.subscribed|f.bit, imported.confirmed|f.bit, c.joins.get(imported.history, f.history)
+	}
+	return true
+}
+
+// Leave reports whether the host may forget imported: every reflector of this switch has its records, so no
+// later join is answered with older ones. Otherwise it starts to find that out.
+func (c *Client) Leave(imported *Import) bool {
+	if imported.staging != nil || slices.ContainsFunc(c.feeds, func(f *Feed) bool { return !f.isIntroduced || f.isSuspended }) {
+		return false
+	}
+	unproven := ^imported.confirmed | c.pending.getOwed(imported.VNI())
+	isReady := true
+	for _, f := range c.feeds {
+		if _, isPulling := f.pulls[imported.VNI()]; isPulling {
+			isReady = false
+		} else if unproven&f.bit != 0 {
+			isReady = false
+			f.addRequest(imported.VNI(), repairRequest)
+		}
+	}
+	if !isReady {
+		return false
+	}
+	for _, f := range c.feeds {
+		f.left = append(f.left, imported.VNI())
+	}
+	imported.subscribed, imported.queued = 0, 0
+	c.left.add(imported)
+	return true
+}
+
+// IsComplete reports whether every import is complete, and no reachable node can have a later record than
+// the switch held before its start.
+func (c *Client) IsComplete() bool {
+	var synchronized feedMask
+	for _, f := range c.feeds {
+		if f.IsSynchronized() {
+			synchronized |= f.bit
+		}
+	}
+	isComplete := c.joiningCount == 0 && c.isCovered(synchronized)
+	if isComplete && !c.hasBeenComplete {
+		c.hasBeenComplete, c.isReviewDue = true, true
+		for _, f := range c.feeds {
+			f.wasSkipped = f.isSkipped
+		}
+	}
+	return isComplete
+}
+
+// isCovered reports whether the reflectors of answered stand for every reflector of this switch that is not skipped.
+// One of them must be complete, because a partial answer stands only for its own reflector.
+func (c *Client) isCovered(answered feedMask) bool {
+	hasCompleteAnswer := false
+	for _, f := range c.feeds {
+		if f.isProvisional() {
+			answered &^= f.bit
+		}
+		hasCompleteAnswer = hasCompleteAnswer || answered&f.bit != 0 && f.readiness.IsComplete
+	}
+	return hasCompleteAnswer && c.findUncovered(answered) == 0
+}
+
+// findUncovered returns the reflectors that may have records which those of answered lack. After the switch's start it
+// waits no second timeout for a silent one that a recovery has skipped: its own, or the later one of a reflector of answered.
+func (c *Client) findUncovered(answered feedMask) (uncovered feedMask) {
+	for _, f := range c.feeds {
+		hasReached := func(other *Feed) bool {
+			return answered&other.bit != 0 && other.readiness.IsComplete && other.findSeparated()&f.bit == 0 &&
+				(!slices.Contains(other.readiness.Unreached, f.id) || c.hasBeenComplete && f.isSilent && (f.wasSkipped || other.hasRestarted))
+		}
+		if answered&f.bit == 0 && !f.isSkipped && !slices.ContainsFunc(c.feeds, hasReached) {
+			uncovered |= f.bit
+		}
+	}
+	return uncovered
+}
+
+// AddFeed adds a reflector without a session. A switch has at most 64.
+func (c *Client) AddFeed(now fabric.Instant, id fabric.RouterID) *Feed {
+	var used feedMask
+	for _, other := range c.feeds {
+		used |= other.bit
+	}
+	f := &Feed{link: link{isFeed: true}, client: c, id: id, bit: 1 << bits.TrailingZeros64(uint64(^used)), addedAt: now}
+	f.owner, f.parameters, c.feeds = f, c.config.Parameters, append(c.feeds, f)
+	for _, imported := range c.listSortedImports() {
+		if imported.isComplete {
+			f.addRequest(imported.VNI(), repairRequest)
+		}
+	}
+	return f
+}
+
+func (c *Client) listSortedImports() []*Import {
+	return slices.SortedFunc(c.host.ListImports(), func(left, right *Import) int { return cmp.Compare(left.VNI(), right.VNI()) })
+}
+
+// GetFloor returns the highest collection floor that any reflector has stated.
+func (c *Client) GetFloor() fabric.Timestamp { return c.floor }
+
+func (c *Client) isBehind(imported *Import) bool { return imported.verifiedAt < c.floor }
+
+// mergeFloor starts to replace the old records of each import that has missed a collection.
+func (c *Client) mergeFloor(floor fabric.Timestamp) {
+	if floor <= c.floor {
+		return
+	}
+	c.floor = floor
+	c.left.deleteFunc(func(kept *leftTable) bool { return kept.verifiedAt < floor })
+	for _, imported := range c.staged {
+		if c.hasOldContribution(imported) {
+			c.restartStaging(imported)
+		}
+	}
+	var behind []*Import
+	for imported := range c.host.ListImports() {
+		if imported.staging == nil && c.isBehind(imported) {
+			behind = append(behind, imported)
+		}
+	}
+	slices.SortFunc(behind, func(left, right *Import) int { return cmp.Compare(left.VNI(), right.VNI()) })
+	for _, imported := range behind {
+		// Only the answer to a request has the old records as suspects, and a pending one may be the only copy.
+		c.revokeConfirmations(imported, ^feedMask(0))
+		c.startStaging(imported)
+	}
+}
+
+// HasTombstonesDue reports whether CollectTombstones has work.
+func (c *Client) HasTombstonesDue() bool {
+	return c.collection.floor < c.floor || len(c.collection.remaining) > 0
+}
+
+// CollectTombstones runs one step of deleting the tombstones below the floor.
+func (c *Client) CollectTombstones() {
+	listVNIs := func() (vnis []fabric.VNI) {
+		for _, imported := range c.listSortedImports() {
+			vnis = append(vnis, imported.VNI())
+		}
+		return vnis
+	}
+	c.collection.advance(c.floor, c.config.Parameters.CollectionBudget, listVNIs, func(vni fabric.VNI) int {
+		return c.collectSegment(vni, c.collection.floor)
+	})
+}
+
+// collectSegment returns the size of the table that it has scanned.
+func (c *Client) collectSegment(vni fabric.VNI, floor fabric.Timestamp) (cost int) {
+	imported := c.host.FindImport(vni)
+	if imported == nil || c.isBehind(imported) {
+		// A table that is behind may have the only tombstone of an address that the reflectors have restored.
+		return 0
+	}
+	cost = getScanCost(&imported.Segment)
+	imported.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(floor) })
+	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool { return imported.IsBindingCollectable(record, floor) })
+	return cost
+}
+
+func (c *Client) getIncarnation() wire.Incarnation { return wire.Incarnation(c.config.Seed<<16 | 1) }

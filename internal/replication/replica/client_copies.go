@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// A switch may hold the only reachable copy of a record: the reflector that sent it has failed, or is beyond a
+// partition. So the switch knows, for each reflector, what that one may lack. Every feed carries every change,
+// which normally settles that within one batch. Anything else is an unconfirmed tenant segment, and is offered.
+
+// addPending follows the merge of record, which f has sent.
+func (f *Feed) addPending(imported *Import, record *fabric.Address) {
+	c, owed := f.client, imported.subscribed&^f.bit
+	if c.pending.replace(record, owed); c.config.Racks.Contains(record.Rack) {
+		c.queueImport(imported, owed)
+	}
+	for c.pending.count > c.config.Parameters.MaxPendingCount {
+		c.revokeSlowestFeeds()
+	}
+}
+
+// revokeSlowestFeeds replaces every pending change of the feeds that owe the oldest one by an offer.
+func (c *Client) revokeSlowestFeeds() {
+	var slowest feedMask
+	for index := range c.pending.changes {
+		change := &c.pending.changes[index]
+		if slowest = cmp.Or(slowest, change.owed); change.owed&slowest != 0 {
+			c.revokeConfirmations(c.host.FindImport(change.record.VNI), slowest)
+		}
+	}
+}
+
+// revokeConfirmations makes the whole table due for an offer to the feeds of mask, which covers their pending changes.
+func (c *Client) revokeConfirmations(imported *Import, mask feedMask) {
+	c.setConfirmed(imported, mask, false)
+	imported.offered &^= mask
+	c.queueImport(imported, mask)
+}
+
+// setConfirmed follows a comparison of the whole table, which settles the pending changes too.
+func (c *Client) setConfirmed(imported *Import, mask feedMask, isConfirmed bool) {
+	if imported.confirmed &^= mask; isConfirmed {
+		imported.confirmed, imported.offered = imported.confirmed|mask, imported.offered&^mask
+	}
+	for change := range c.pending.listChanges(imported.VNI()) {
+		if change.owed&mask != 0 {
+			imported.offered &^= mask
+			c.pending.settle(change, mask)
+		}
+	}
+}
+
+func (f *Feed) setConfirmed(imported *Import, isConfirmed bool) {
+	if f.client.setConfirmed(imported, f.bit, isConfirmed); !isConfirmed {
+		f.client.queueImport(imported, f.bit)
+	}
+}
+
+func (c *Client) queueImport(imported *Import, mask feedMask) {
+	for _, f := range c.feeds {
+		if mask&^imported.queued&f.bit != 0 && f.readiness.CopyEpoch != 0 {
+			imported.queued, f.unsent = imported.queued|f.bit, append(f.unsent, imported)
+		}
+	}
+}
+
+// restartCopies forgets what the reflector was sent, because it may have ignored that.
+func (f *Feed) restartCopies() {
+	for imported := range f.client.host.ListImports() {
+		imported.offered &^= f.bit
+	}
+	for index := range f.client.pending.changes {
+		f.client.pending.changes[index].sent &^= f.bit
+	}
+	for _, kept := range f.client.left.tables {
+		kept.offered &^= f.bit
+	}
+	f.queueAllImports()
+}
+
+func (f *Feed) queueAllImports() {
+	for imported := range f.client.host.ListImports() {
+		if (imported.confirmed|imported.offered)&f.bit == 0 {
+			f.client.queueImport(imported, f.bit)
+		}
+	}
+	for index := range f.client.pending.changes {
+		if change := &f.client.pending.changes[index]; change.owed&^change.sent&f.bit != 0 {
+			f.client.queueImport(f.client.host.FindImport(change.record.VNI), f.bit)
+		}
+	}
+}
+
+// HasUrgentOutput reports whether a reflector or a join waits for Flush.
+func (f *Feed) HasUrgentOutput() bool {
+	return f.isMarkerDue() || len(f.urgentQueue) > 0 || len(f.queue) > 0 && f.pulls[f.queue[len(f.queue)-1]].next == joinRequest
+}
+
+// Flush sends the requests, the copies and the answers to markers that are due.
+func (f *Feed) Flush() {
+	if !f.isIntroduced || f.isSuspended {
+		return
+	}
+	if f.stateFloor(); len(f.left) > 0 {
+		f.transport.Send(&wire.Unsubscribe{VNIs: f.left})
+		f.left = nil
+	}
+	f.sendRequests(math.MaxInt)
+	if !f.isMarkerDue() {
+		f.sendCopies(false)
+		return
+	}
+	f.queueAllImports()
+	f.sendCopies(true)
+	for _, id := range f.markerIDs {
+		f.transport.Send(&wire.MarkerAck{ID: id})
+	}
+	f.markerIDs = nil
+}
+
+func (f *Feed) isMarkerDue() bool { return len(f.markerIDs) > 0 && f.client.verification.endAt == 0 }
+
+func (f *Feed) stateFloor() {
+	if floor := f.client.floor; floor != f.statedFloor {
+		f.statedFloor = floor
+		f.transport.Send(&wire.Progress{Floor: floor})
+	}
+}
+
+// sendCopies sends the pending records of this switch's racks, or with isFlush of all racks, and offers the
+// unconfirmed tenant segments. Each switch that bridges a partition would otherwise repeat every change.
+func (f *Feed) sendCopies(isFlush bool) {
+	c := f.client
+	var copies []fabric.Address
+	var offers []wire.SegmentDigest
+	slices.SortFunc(f.unsent, func(left, right *Import) int { return int(left.VNI()) - int(right.VNI()) })
+	for _, imported := range f.unsent {
+		isQueued := imported.queued&f.bit != 0
+		if imported.queued &^= f.bit; !isQueued || f.readiness.CopyEpoch == 0 || !imported.isComplete {
+			continue
+		}
+		for change := range c.pending.listChanges(imported.VNI()) {
+			if change.owed&^change.sent&f.bit == 0 || !isFlush && !c.config.Racks.Contains(change.record.Rack) {
+				continue
+			}
+			change.sent |= f.bit
+			if record, isKnown := imported.Get(change.record.MAC); isKnown {
+				copies = append(copies, record)
+			}
+		}
+		if (imported.confirmed|imported.offered)&f.bit == 0 && !imported.IsEmpty() {
+			imported.unswept |= f.bit
+			imported.offered, offers = imported.offered|f.bit, append(offers, imported.summarize())
+		}
+	}
+	if f.unsent = nil; len(copies) > 0 {
+		f.transport.Send(&wire.Addresses{IsBulk: true, Records: copies})
+	}
+	if isFlush && f.readiness.CopyEpoch != 0 && !f.readiness.IsComplete {
+		offers = f.appendLeftOffers(offers)
+	}
+	if len(offers) > 0 {
+		f.transport.Send(&wire.Offer{Segments: offers})
+	}
+}
+
+// HasRequests reports whether the reflector waits for an answer.
+func (f *Feed) HasRequests() bool { return f.countTransfers() > 0 && !f.isSuspended }
+
+// SendAnswers sends about one UPDATE, and returns its cost in records.
+func (f *Feed) SendAnswers() (cost int) {
+	c, queue := f.client, f.selectQueue(provenJoinPriority)
+	f.stateFloor()
+	_, cost = f.sendChunk(queue, &c.chunk, func(vni fabric.VNI) (source answerSource) {
+		if imported := c.host.FindImport(vni); imported == nil || !imported.isComplete {
+			source = answerSource{segment: c.left.find(vni), isPartial: true}
+		} else if source = (answerSource{segment: &imported.Table, isPartial: imported.unswept&f.bit == 0}); c.isBehind(imported) {
+			source.suspectBelow, source.origin, source.isPartial = c.floor, imported.getOrigin(), true
+		}
+		return source
+	})
+	return cost
+}

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"maps"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// pendingModel is a pendingTable as a map.
+type pendingModel map[fabric.Key]pendingChange
+
+func (model pendingModel) setOwed(record fabric.Address, owed feedMask) {
+	if model[record.Key] = (pendingChange{record: record, owed: owed}); owed == 0 {
+		delete(model, record.Key)
+	}
+}
+
+func TestPendingTableMatchesAMap(t *testing.T) {
+	const vniCount = 5
+	records := rapid.Custom(func(t *rapid.T) fabric.Address {
+		key := fabric.Key{VNI: fabric.VNI(rapid.IntRange(1, vniCount).Draw(t, "vni")), MAC: fabric.MAC(rapid.IntRange(1, 20).Draw(t, "mac"))}
+		return fabric.Address{Key: key, Rack: 1, Sequence: fabric.Sequence(rapid.IntRange(1, 2).Draw(t, "sequence"))}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		var pending pendingTable
+		model := pendingModel{}
+		for _, record := range rapid.SliceOfN(records, 200, 400).Draw(t, "records") {
+			if bit := feedMask(rapid.IntRange(0, 2).Draw(t, "bit")); bit == 0 {
+				owed := feedMask(rapid.IntRange(0, 3).Draw(t, "owed"))
+				pending.replace(&record, owed)
+				model.setOwed(record, owed)
+			} else if keptCount, known := len(pending.settleRepeats(bit, []fabric.Address{record}, false)), model[record.Key]; (keptCount == 0) != (known.record == record) {
+				t.Fatalf("settleRepeats kept %d records of %v, while %v is pending", keptCount, record, known.record)
+			} else if keptCount == 0 {
+				model.setOwed(record, known.owed&^bit)
+			}
+			listed := pendingModel{}
+			for vni := range fabric.VNI(vniCount) {
+				for change := range pending.listChanges(vni + 1) {
+					listed.setOwed(change.record, change.owed)
+				}
+			}
+			if !maps.Equal(listed, model) || pending.count != len(model) {
+				t.Fatalf("the table counts %d changes and lists %v, expected %v", pending.count, listed, model)
+			}
+		}
+	})
+}

@@ -1,0 +1,226 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// staging collects a whole copy of a tenant segment: for a join, or for a table that is behind the floor. A
+// single record may be older than one that the switch has held before, so none takes effect until the answers
+// cover every reflector.
+type staging struct {
+	table table.Segment
+	// contributors has the feeds whose records are in table.
+	asked, answered, contributors feedMask
+	// proven has the feeds whose last answer followed a scoped round, which covers every reflector.
+	proven feedMask
+	// urgent has the feeds that were asked since PrioritizeJoin.
+	urgent feedMask
+	// equal has the feeds whose answer described this very table, and whose stream has offered nothing since.
+	equal feedMask
+	history
+	// contributedAt is the lowest VerifiedAt of a feed at any of its records. A later tombstone may not be sent.
+	contributedAt fabric.Timestamp
+	// reportedAt is when the old records that the answers lack were sent as suspects, or zero.
+	reportedAt fabric.Instant
+}
+
+func (c *Client) startStaging(imported *Import) {
+	imported.staging = &staging{table: table.NewSegment(imported.VNI())}
+	imported.stagedIndex, c.staged, c.changed = int32(len(c.staged)), append(c.staged, imported), append(c.changed, imported)
+}
+
+// GetStaged returns what the feeds have sent of mac during a join. It may be older than the complete table's record.
+func (imported *Import) GetStaged(mac fabric.MAC) (record fabric.Address, isKnown bool) {
+	return imported.getReceivingTable().Get(mac)
+}
+
+// discardStaged follows the loss of f. Its reflector may restart, and recover from this switch without the
+// records that only a staged table has.
+func (c *Client) discardStaged(f *Feed) {
+	for _, imported := range c.staged {
+		if imported.staging.contributors&f.bit != 0 {
+			c.restartStaging(imported)
+		}
+	}
+}
+
+func (c *Client) restartStaging(imported *Import) {
+	imported.staging, c.isReviewDue = &staging{table: table.NewSegment(imported.VNI())}, true
+	for _, f := range c.feeds {
+		if f.pulls[imported.VNI()].sent == joinRequest {
+			f.repeatPull(imported.VNI())
+		}
+	}
+}
+
+// hasOldContribution reports whether a staged record may have a tombstone below the floor. A feed sends the later
+// tombstones only once the tenant segment is subscribed.
+func (c *Client) hasOldContribution(imported *Import) bool {
+	st := imported.staging
+	return slices.ContainsFunc(c.feeds, func(f *Feed) bool {
+		return st.contributors&f.bit != 0 && (f.verifiedAt < c.floor || imported.subscribed&f.bit == 0 && st.contributedAt < c.floor)
+	})
+}
+
+// recordContribution follows the merge of a record of f.
+func (st *staging) recordContribution(f *Feed) {
+	if st.contributors == 0 || f.verifiedAt < st.contributedAt {
+		st.contributedAt = f.verifiedAt
+	}
+	st.equal, st.contributors = st.equal&f.bit, st.contributors|f.bit
+}
+
+// Advance asks for the copies that are due, and commits those that are complete.
+func (c *Client) Advance(now fabric.Instant) {
+	if now >= c.verification.endAt {
+		c.verification = verification{}
+	}
+	for _, f := range c.feeds {
+		f.requestHidden(c.floor, func(vni fabric.VNI) { c.collectSegment(vni, c.floor) })
+	}
+	if window := c.config.Parameters.JoinWindow; len(c.unasked) > 0 && c.findFeedBelowWindow(2) != nil {
+		count := min(len(c.unasked), window*len(c.feeds))
+		if c.changed, c.unasked = append(c.changed, c.unasked[:count]...), c.unasked[count:]; len(c.unasked) == 0 {
+			c.unasked = nil
+		}
+	}
+	reviewed := c.changed
+	if c.isReviewDue || c.reviewAt != 0 && now >= c.reviewAt {
+		reviewed, c.isReviewDue, c.unasked, c.reviewAt = slices.Clone(c.staged), false, nil, 0
+	}
+	if c.changed = nil; len(reviewed) == 0 {
+		return
+	}
+	choice := c.rankFeeds()
+	if choice.isStarting && len(reviewed) > c.config.Parameters.JoinWindow {
+		// Neighboring VNIs may have similar sizes, and would make one window most of the table.
+		slices.SortFunc(reviewed, func(left, right *Import) int { return cmp.Compare(left.VNI()*0x9e3779b1, right.VNI()*0x9e3779b1) })
+	}
+	for _, imported := range reviewed {
+		st := imported.staging
+		if st == nil {
+			continue
+		}
+		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^choice.answering != 0 {
+			st.reportedAt = 0
+		} else if !imported.isComplete || !c.reportLacking(now, imported, choice.preferred) {
+			c.commitStaging(now, imported)
+			continue
+		}
+		c.requestCopies(imported, choice)
+	}
+}
+
+// feedChoice holds the feeds that answer joins, and those of them that do not lag.
+type feedChoice struct {
+	answering, prompt feedMask
+	preferred         *Feed
+	isStarting        bool
+}
+
+func (c *Client) rankFeeds() (choice feedChoice) {
+	for _, f := range c.feeds {
+		if !f.isAnswering() {
+			continue
+		}
+		if choice.answering |= f.bit; f.rank != Lagging {
+			choice.prompt |= f.bit
+		}
+		if choice.preferred == nil || f.rank > choice.preferred.rank {
+			choice.preferred = f
+		}
+	}
+	choice.isStarting = !c.hasBeenComplete && choice.prompt != 0
+	return choice
+}
+
+// requestCopies asks one feed for a staged import, and then each that covers a reflector which those asked do not.
+func (c *Client) requestCopies(imported *Import, choice feedChoice) {
+	st := imported.staging
+	if choice.preferred == nil {
+		if !imported.isComplete && c.hasBeenComplete {
+			c.askRecoveringFeed(imported)
+		}
+		return
+	}
+	if imported.isUrgent {
+		c.requestUrgentCopy(imported, choice)
+	}
+	if choice.isStarting && st.asked == 0 {
+		f := c.findFeedBelowWindow(1)
+		if f == nil {
+			c.unasked = append(c.unasked, imported)
+			return
+		}
+		c.askFeeds(imported, f.bit)
+	}
+	if st.asked&choice.answering == 0 || st.asked&choice.prompt == 0 && choice.prompt != 0 {
+		c.askFeeds(imported, choice.preferred.bit)
+	}
+	uncovered := c.findUncovered(st.asked & choice.answering)
+	for _, f := range c.feeds {
+		if uncovered == 0 || choice.answering&f.bit == 0 {
+			continue
+		}
+		if remaining := c.findUncovered(st.asked&choice.answering | f.bit); remaining != uncovered {
+			c.askFeeds(imported, f.bit)
+			uncovered = remaining
+		}
+	}
+	c.askForPartialAnswers(imported, uncovered)
+}
+
+// askRecoveringFeed makes the best feed start a scoped round, unless one that is as good has been asked.
+func (c *Client) askRecoveringFeed(imported *Import) {
+	var best *Feed
+	for _, f := range c.feeds {
+		if f.isIntroduced && !f.isSuspended && (best == nil || f.rank > best.rank || f.rank == best.rank && imported.staging.asked&f.bit != 0) {
+			best = f
+		}
+	}
+	if best != nil {
+		c.askFeeds(imported, best.bit)
+	}
+}
+
+func (c *Client) askFeeds(imported *Import, mask feedMask) {
+	for _, f := range c.feeds {
+		if st := imported.staging; mask&^st.asked&f.bit != 0 {
+			st.asked |= f.bit
+			f.addRequest(imported.VNI(), joinRequest)
+		}
+	}
+}
+
+func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
+	st, isJoin, last := imported.staging, !imported.isComplete, c.staged[len(c.staged)-1]
+	if !isJoin {
+		c.finishSweep(now, imported)
+	}
+	last.stagedIndex, c.staged[imported.stagedIndex] = imported.stagedIndex, last
+	c.staged = slices.Delete(c.staged, len(c.staged)-1, len(c.staged))
+	imported.staging, imported.history, imported.isComplete, imported.isUrgent = nil, imported.join(st.history), true, false
+	if isJoin {
+		imported.Segment, imported.confirmed = st.table, st.equal
+		c.joiningCount--
+		c.left.deleteFunc(func(kept *leftTable) bool { return kept.VNI() == imported.VNI() })
+		c.host.InstallTable(now, imported)
+	} else {
+		st.equal, imported.unswept = 0, 0
+	}
+	for _, f := range c.feeds {
+		if p := f.pulls[imported.VNI()]; p.next == joinRequest {
+			p.next = repairRequest
+			f.pulls[imported.VNI()] = p
+		} else if st.equal&f.bit == 0 && p.sent == noRequest || st.answered&f.bit == 0 && imported.subscribed&f.bit != 0 {
+			c.requestRepair(f, imported.VNI())
+		}
+	}
+	if c.releaseRepairs(); c.isBehind(imported) {
+		c.startStaging(imported)
+	}
+}

@@ -1,0 +1,66 @@
+package replica
+
+import "bilvane.example/evpn/internal/core/fabric"
+
+// A starting switch joins about a thousand tenant segments. Those that a frame waits for go first, and the
+// comparisons with the other reflectors last.
+
+// PrioritizeJoin makes the join of imported overtake those of the start.
+func (c *Client) PrioritizeJoin(imported *Import) {
+	if !imported.isComplete && !imported.isUrgent {
+		imported.isUrgent, c.changed = true, append(c.changed, imported)
+	}
+}
+
+// requestUrgentCopy asks the best feed that has no request for imported in a long queue, unless one has been asked urgently.
+func (c *Client) requestUrgentCopy(imported *Import, choice feedChoice) {
+	st := imported.staging
+	var best *Feed
+	for _, f := range c.feeds {
+		if choice.prompt&^st.asked&f.bit != 0 && (best == nil || f.rank > best.rank) {
+			best = f
+		}
+	}
+	if best != nil && st.asked&st.urgent == 0 {
+		st.urgent |= best.bit
+		c.askFeeds(imported, best.bit)
+	}
+}
+
+// minJoinWindow keeps a refill of half a window above MaxShortCount.
+const minJoinWindow = 2*MaxShortCount + 2
+
+// getJoinWindow grows with the feed's answers, and shrinks towards the end. The last join is at the slowest
+// reflector, and when a whole site starts, each of its own has a window of every switch.
+func (f *Feed) getJoinWindow() int {
+	c := f.client
+	return min(c.config.Parameters.JoinWindow, minJoinWindow+min(f.joinCount/2, c.joiningCount/(4*len(c.feeds))))
+}
+
+// findFeedBelowWindow returns the best prompt feed that uses less than its window over divisor, or nil.
+func (c *Client) findFeedBelowWindow(divisor int) (best *Feed) {
+	for _, f := range c.feeds {
+		if f.isAnswering() && f.rank != Lagging && len(f.pulls)*divisor < f.getJoinWindow() && (best == nil || f.rank > best.rank) {
+			best = f
+		}
+	}
+	return best
+}
+
+// requestRepair compares imported with the table of f, which also subscribes to it.
+func (c *Client) requestRepair(f *Feed, vni fabric.VNI) {
+	if c.hasBeenComplete {
+		f.addRequest(vni, repairRequest)
+	} else {
+		f.deferredRepairs = append(f.deferredRepairs, vni)
+	}
+}
+
+// releaseRepairs follows the end of a join.
+func (c *Client) releaseRepairs() {
+	for _, f := range c.feeds {
+		for ; c.joiningCount == 0 && len(f.deferredRepairs) > 0; f.deferredRepairs = f.deferredRepairs[1:] {
+			f.addRequest(f.deferredRepairs[0], repairRequest)
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// A switch that has missed a collection keeps forwarding, and stages a whole copy. It reports the old records that the copy
+// lacks as suspects, and removes one only when a reflector denies it. The table is current again once the copy lacks none.
+
+// suspectTimeout is the wait for the verdicts, after which the copy is staged again.
+const suspectTimeout = 20 * denialTime
+
+func (imported *Import) getOrigin() wire.Origin {
+	return wire.Origin{Held: fabric.Span{Start: imported.lateClaimAt, End: imported.verifiedAt}}
+}
+
+// getWithdrawalTime returns the time for a tombstone that a reflector's will replace: the earliest that is not collectable.
+func (c *Client) getWithdrawalTime(imported *Import) fabric.Timestamp {
+	return max(imported.verifiedAt, c.floor.Add(time.Second))
+}
+
+// recordClaim follows the merge of a live record into the complete table of imported.
+func (c *Client) recordClaim(now fabric.Instant, imported *Import, claimedAt fabric.Timestamp) {
+	if claimedAt <= imported.verifiedAt && !c.isBehind(imported) {
+		imported.lateClaimAt = c.host.ReadClock(now)
+	}
+}
+
+// listAddresses returns the records of s for which isSelected is true.
+func listAddresses(s *table.Segment, isSelected func(*fabric.Address) bool) []fabric.Address {
+	var everything table.Difference
+	records, _ := everything.AppendNext(s, nil, math.MaxInt)
+	return slices.DeleteFunc(records, func(record fabric.Address) bool { return !isSelected(&record) })
+}
+
+// listLacking returns the old records of imported that its staged copy lacks.
+func (c *Client) listLacking(imported *Import) wire.Records {
+	staged := &imported.staging.table
+	return wire.Records{
+		Addresses: listAddresses(&imported.Segment, func(record *fabric.Address) bool {
+			return isOldAddress(record, c.floor) && !(&suspectAddress{*record}).compareWith(staged).isCurrent()
+		}),
+		Bindings: slices.DeleteFunc(slices.Clone(imported.Bindings.List()), func(record fabric.Binding) bool {
+			return !isOldBinding(&record, c.floor) || (&suspectBinding{record}).compareWith(staged).isCurrent()
+		}),
+	}
+}
+
+// reportLacking follows the end of the staged copy of a complete import. It reports whether some record awaits its verdict from f.
+func (c *Client) reportLacking(now fabric.Instant, imported *Import, f *Feed) (isAwaited bool) {
+	st, lacking := imported.staging, c.listLacking(imported)
+	switch {
+	case lacking.IsEmpty():
+		return false
+	case st.reportedAt == 0:
+		st.reportedAt = now
+		f.transport.Send(&wire.Suspects{Origin: imported.getOrigin(), Records: lacking})
+	case now.Sub(st.reportedAt) >= suspectTimeout:
+		c.restartStaging(imported)
+	}
+	c.reviewAt = min(cmp.Or(c.reviewAt, fabric.Never), now.Add(announcementTime))
+	return true
+}
+
+// answerInquiry denies the suspects that a table of this switch has had and lacks, and probes the others of its racks.
+func (f *Feed) answerInquiry(now fabric.Instant, message *wire.Suspects) {
+	c := f.client
+	var denial wire.Denial
+	for record := range listSuspects(&message.Records) {
+		imported := c.host.FindImport(record.getKey().VNI)
+		switch address, isAddress := record.(*suspectAddress); {
+		case imported != nil && imported.provesWithdrawal(&imported.Segment, record, message.Held):
+			if record.appendTo(&denial.Records); message.IsMerged && record.compareWith(&imported.Segment) == relationAbsent {
+				// The record follows in the stream, ahead of the reflector's tombstone.
+				record.withdrawFromImport(now, c, imported)
+				c.revokeConfirmations(imported, ^feedMask(0))
+			}
+		case isAddress && !message.IsMerged && c.config.Racks.Contains(address.Rack):
+			if imported = c.findImport(now, address.VNI, address.Rack); imported != nil {
+				c.host.VerifyAddress(now, imported, &address.Address)
+			}
+		}
+	}
+	if !denial.IsEmpty() {
+		f.transport.Send(&denial)
+	}
+}
+
+// receiveDenial removes the denied records, and earlier claims of their keys, from the tables that are behind.
+func (c *Client) receiveDenial(now fabric.Instant, message *wire.Denial) {
+	deniedAt := map[suspectKey]fabric.Timestamp{}
+	var imports []*Import
+	for record := range listSuspects(&message.Records) {
+		deniedAt[record.getKey()] = record.getClaimTime()
+		if imported := c.host.FindImport(record.getKey().VNI); imported != nil && imported.isComplete && imported.staging != nil && !slices.Contains(imports, imported) {
+			imports = append(imports, imported)
+		}
+	}
+	isKept := func(record suspect) bool {
+		claimedAt, isDenied := deniedAt[record.getKey()]
+		return !isDenied || record.getClaimTime() > claimedAt
+	}
+	for _, imported := range imports {
+		lacking := c.listLacking(imported)
+		c.replaceAddresses(now, imported, slices.DeleteFunc(lacking.Addresses, func(record fabric.Address) bool { return isKept(&suspectAddress{record}) }))
+		isDenied := map[fabric.IP]bool{}
+		for _, record := range lacking.Bindings {
+			isDenied[record.IP] = !isKept(&suspectBinding{record})
+		}
+		imported.DeleteBindingsFunc(func(record *fabric.Binding) bool { return isDenied[record.IP] })
+		c.changed = append(c.changed, imported)
+	}
+}
+
+// finishSweep merges the staged records that a denied record, or a tombstone below the floor, has hidden.
+func (c *Client) finishSweep(now fabric.Instant, imported *Import) {
+	staged := &imported.staging.table
+	for _, record := range staged.Bindings.List() {
+		c.host.MergeBinding(now, imported, &record)
+	}
+	c.replaceAddresses(now, imported, listAddresses(&imported.Segment, func(record *fabric.Address) bool {
+		current, _ := staged.Get(record.MAC)
+		return record.IsCollectable(c.floor) && current.Location() != fabric.NoRack && record.Supersedes(&current)
+	}))
+}
+
+// replaceAddresses replaces records by those that the staged copy has of their addresses, if any.
+func (c *Client) replaceAddresses(now fabric.Instant, imported *Import, records []fabric.Address) {
+	isRemoved := make(map[fabric.MAC]bool, len(records))
+	for index := range records {
+		isRemoved[records[index].MAC] = true
+	}
+	imported.DeleteFunc(func(record *fabric.Address, _ bool) bool { return isRemoved[record.MAC] })
+	for index := range records {
+		removed := &records[index]
+		staged, isKnown := imported.staging.table.Get(removed.MAC)
+		if staged.Location() == removed.Location() && staged.IP == removed.IP {
+			// Only the numbers differ, so nothing that forwards changes.
+			imported.Merge(&staged)
+			continue
+		}
+		if c.host.RecordDeletion(now, imported, removed); isKnown {
+			c.host.MergeAddress(now, imported, &staged, true)
+		}
+	}
+}

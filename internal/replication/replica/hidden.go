@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// Replicas collect a tombstone at different times. One that has collected it accepts a new VM with that MAC under any
+// sequence number, and its record loses to the tombstone of the others. They request it again after their own collection.
+
+// hidingTombstones holds the tombstones to which a later claim from one peer has lost.
+type hidingTombstones struct {
+	byKey map[fabric.Key]fabric.Address
+	// checkedFloor is a floor at which none of them is collectable.
+	checkedFloor fabric.Timestamp
+}
+
+// recordLoser follows a record of the peer that s has not applied.
+func (l *link) recordLoser(s *table.Segment, record *fabric.Address) {
+	if record.IsWithdrawn() || s.CountTombstones() == 0 {
+		return
+	}
+	if current, _ := s.Get(record.MAC); current.IsWithdrawn() && current.GetClaimTime() < record.GetClaimTime() {
+		if l.hiding.byKey == nil {
+			l.hiding.byKey = map[fabric.Key]fabric.Address{}
+		}
+		l.hiding.byKey[record.Key], l.hiding.checkedFloor = current, 0
+	}
+}
+
+// requestHidden collects and compares each tenant segment with a hiding tombstone below floor. It reports whether there is one.
+func (l *link) requestHidden(floor fabric.Timestamp, collect func(fabric.VNI)) (hasRequests bool) {
+	if len(l.hiding.byKey) == 0 || l.hiding.checkedFloor == floor {
+		return false
+	}
+	isDue := map[fabric.VNI]bool{}
+	for key, tombstone := range l.hiding.byKey {
+		if tombstone.IsCollectable(floor) {
+			isDue[key.VNI] = true
+			delete(l.hiding.byKey, key)
+		}
+	}
+	l.hiding.checkedFloor = floor
+	for _, vni := range slices.Sorted(maps.Keys(isDue)) {
+		if l.owner.findSegment(vni) != nil {
+			l.repeatPull(vni)
+			collect(vni)
+			hasRequests = true
+		}
+	}
+	return hasRequests
+}
+
+// isEarlierWithdrawal reports whether tombstone is of a VM from before floor, and current of a later one in another rack.
+// The sequence numbers of the two are unrelated.
+func isEarlierWithdrawal(tombstone, current *fabric.Address, floor fabric.Timestamp) bool {
+	return tombstone.IsWithdrawn() && current.Location() != fabric.NoRack && current.Rack != tombstone.Rack &&
+		tombstone.GetClaimTime() < min(floor, current.GetClaimTime())
+}

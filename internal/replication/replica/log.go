@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+const (
+	minLogCapacity = 16
+	// maxRewindCount bounds the changes of one tenant segment that are tried against a peer's digests.
+	maxRewindCount = 1024
+)
+
+// changeLog holds a Server's latest changes, those in [first, count). Every peer has a cursor into it.
+type changeLog struct {
+	// entries has a power of two of elements.
+	entries      []change
+	first, count uint64
+}
+
+type change struct {
+	address fabric.Address
+	// binding is nil unless it is the record that changed.
+	binding *fabric.Binding
+	// origin is the reflector that sent the change, or nil.
+	origin *Peer
+	// serial is from origin, or from this reflector without one.
+	serial serial
+	// ordinal is that of the tenant segment.
+	ordinal uint32
+	// isMeshOnly means that switches get an Offer instead.
+	isMeshOnly  bool
+	appliedAt   fabric.Timestamp
+	digestDelta uint64
+	// previousCount is the tenant segment's changeCount before this change.
+	previousCount uint64
+}
+
+func (l *changeLog) get(index uint64) *change { return &l.entries[index&uint64(len(l.entries)-1)] }
+
+func (l *changeLog) add(s *serverSegment, added change, limit int) {
+	if l.count-l.first >= uint64(limit) {
+		l.first = l.count + 1 - uint64(limit)
+	} else if l.count-l.first == uint64(len(l.entries)) {
+		grown := changeLog{entries: make([]change, max(2*len(l.entries), minLogCapacity))}
+		for index := l.first; index < l.count; index++ {
+			*grown.get(index) = *l.get(index)
+		}
+		l.entries = grown.entries
+	}
+	added.ordinal, added.previousCount = s.ordinal, s.changeCount
+	*l.get(l.count) = added
+	if l.count++; added.binding == nil {
+		s.changeCount = l.count
+	}
+}
+
+// listChanges yields the latest changes of the addresses of s, newest first.
+func (l *changeLog) listChanges(s *serverSegment) iter.Seq[table.Change] {
+	return func(yield func(table.Change) bool) {
+		for count, index := s.changeCount, 0; count > l.first && index < maxRewindCount; index++ {
+			entry := l.get(count - 1)
+			if count = entry.previousCount; !yield(table.Change{MAC: entry.address.MAC, DigestDelta: entry.digestDelta}) {
+				return
+			}
+		}
+	}
+}
+
+// replayChanges merges the logged addresses of s into loaded, its table from the disk, so that they can be rewound from that.
+func (l *changeLog) replayChanges(s *serverSegment, loaded *table.Segment) {
+	var entries []*change
+	for count := s.changeCount; count > l.first; count = l.get(count - 1).previousCount {
+		entries = append(entries, l.get(count-1))
+	}
+	for _, entry := range slices.Backward(entries) {
+		digest := loaded.GetDigest()
+		loaded.Merge(&entry.address)
+		entry.digestDelta = loaded.GetDigest() - digest
+	}
+}
+
+// ListChanges yields the logged versions of key with the fabric time of their arrival, newest first.
+func (s *Server) ListChanges(key fabric.Key) iter.Seq2[fabric.Address, fabric.Timestamp] {
+	return func(yield func(fabric.Address, fabric.Timestamp) bool) {
+		for count := s.log.count; count > s.log.first; count-- {
+			if entry := s.log.get(count - 1); entry.binding == nil && entry.address.Key == key && !yield(entry.address, entry.appliedAt) {
+				return
+			}
+		}
+	}
+}
+
+// CountChanges returns the number of changes that were ever logged.
+func (s *Server) CountChanges() uint64 { return s.log.count }

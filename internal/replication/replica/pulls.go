@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// pull is the reconciliation of one tenant segment from one peer. At most one request is outstanding.
+type pull struct {
+	// offer is the latest that no request has followed, if hasOffer.
+	offer    wire.SegmentDigest
+	hasOffer bool
+	// next is the request that is due whatever the digests are, and sent the outstanding one.
+	next, sent requestKind
+	// generation is the link's at the oldest cause of this pull, and offerGeneration at the oldest that needs the next request.
+	generation, offerGeneration uint64
+	// sentDigest is that of the offer which the outstanding request follows, or zero.
+	sentDigest uint64
+	// cost estimates the outstanding request and its answer, in records.
+	cost int
+	// isLoad means that the answer will be most of the table.
+	isLoad bool
+}
+
+const (
+	// maxMergedCount bounds Table.merged.
+	maxMergedCount = 8
+	// minPullCost is about the size of one bucket.
+	minPullCost = 64
+)
+
+type requestKind uint8
+
+const (
+	noRequest requestKind = iota
+	// repairRequest carries digests, and gets the buckets that differ.
+	repairRequest
+	// joinRequest gets the whole tenant segment, from a complete table.
+	joinRequest
+)
+
+func (l *link) setPull(vni fabric.VNI, p pull) {
+	if l.pulls == nil {
+		l.pulls = map[fabric.VNI]pull{}
+	}
+	if _, isPulling := l.pulls[vni]; !isPulling {
+		p.generation = l.generation
+	}
+	if l.pulls[vni] = p; p.sent == noRequest {
+		l.enqueuePull(l.owner.findSegment(vni), vni)
+	}
+}
+
+func (l *link) enqueuePull(s *Table, vni fabric.VNI) {
+	if s != nil && s.isUrgent {
+		l.urgentQueue = append(l.urgentQueue, vni)
+	} else {
+		l.queue = append(l.queue, vni)
+	}
+}
+
+func (l *link) deletePull(vni fabric.VNI) {
+	if delete(l.pulls, vni); len(l.pulls) == 0 {
+		// A map keeps its largest size.
+		l.pulls = nil
+	}
+}
+
+// covers reports whether s has everything that offer describes.
+func (l *link) covers(s *Table, offer wire.SegmentDigest) bool {
+	return offer.Digest == s.GetRootDigest() || offer.RecordCount == 0 || slices.Contains(s.merged, offer.Digest) || l.owner.hasHeld(s, offer.Digest)
+}
+
+// addOffer starts a pull unless s has everything that offer describes.
+func (l *link) addOffer(s *Table, offer wire.SegmentDigest) {
+	p, isPulling := l.pulls[offer.VNI]
+	if isEqual := offer.Digest == s.GetRootDigest(); !isPulling && l.covers(s, offer) {
+		l.owner.resolveOffer(s, isEqual)
+		return
+	}
+	if !p.hasOffer {
+		p.offerGeneration = l.generation
+	}
+	p.offer, p.hasOffer = offer, true
+	l.setPull(offer.VNI, p)
+}
+
+// addRequest makes a request of at least this kind follow any outstanding one.
+func (l *link) addRequest(vni fabric.VNI, kind requestKind) {
+	if p := l.pulls[vni]; p.next < kind {
+		p.next = kind
+		l.setPull(vni, p)
+	}
+}
+
+// sendRequests sends those that are ready, until their cost reaches credit, and returns that cost.
+func (l *link) sendRequests(credit int) (cost int) {
+	var batch requestBatch
+	for _, vni := range l.urgentQueue {
+		cost += l.appendRequest(&batch, vni)
+	}
+	// A short Subscribe overtakes the peer's other work.
+	l.sendBatch(&batch)
+	for l.urgentQueue = nil; len(l.queue) > 0 && cost < credit; l.queue = l.queue[1:] {
+		cost += l.appendRequest(&batch, l.queue[0])
+	}
+	if l.sendBatch(&batch); len(l.queue) == 0 {
+		l.queue = nil
+	}
+	l.outstandingCost += cost
+	return cost
+}
+
+func (l *link) sendBatch(batch *requestBatch) {
+	if len(batch.subscriptions) > 0 {
+		l.transport.Send(&wire.Subscribe{Subscriptions: batch.subscriptions})
+		*batch = requestBatch{}
+	}
+}
+
+// requestBatch holds the requests of one Subscribe, and the storage of their digests.
+type requestBatch struct {
+	subscriptions []wire.Subscription
+	digests       []uint64
+}
+
+func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
+	p, isPulling := l.pulls[vni]
+	if !isPulling || p.sent != noRequest {
+		return 0
+	}
+	s := l.owner.findSegment(vni)
+	if s == nil {
+		l.deletePull(vni)
+		return 0
+	}
+	if p.next == noRequest && !l.admitOffer(s, p.offer) {
+		return 0
+	}
+	subscription := wire.Subscription{VNI: vni}
+	if start := len(batch.digests); p.next != joinRequest {
+		batch.digests = s.AppendDigests(batch.digests, wire.MaxDigestCount)
+		if len(batch.digests) == start && l.isFeed {
+			// Without a digest the request is a join, which a recovering reflector does not answer.
+			batch.digests = append(batch.digests, 0)
+		}
+		subscription.Digests, subscription.BindingDigests = batch.digests[start:], s.Bindings.GetDigests()
+	}
+	cost = minPullCost + len(subscription.Digests) + max(0, int(p.offer.RecordCount)-s.CountRecords())
+	l.pulls[vni] = pull{sent: max(p.next, repairRequest), generation: p.generation, sentDigest: p.offer.Digest, cost: cost, isLoad: int(p.offer.RecordCount) > 2*s.CountRecords()}
+	batch.subscriptions = append(batch.subscriptions, subscription)
+	return cost
+}
+
+// admitOffer reports whether offer needs a request now. Otherwise it ends the pull, or makes it wait for another link's.
+func (l *link) admitOffer(s *Table, offer wire.SegmentDigest) bool {
+	if isEqual := offer.Digest == s.GetRootDigest(); l.covers(s, offer) {
+		l.deletePull(offer.VNI)
+		l.owner.resolveOffer(s, isEqual)
+		return false
+	}
+	if s.puller != nil {
+		s.waiters = append(s.waiters, l)
+		return false
+	}
+	if int(offer.RecordCount)-s.CountRecords() > l.parameters.ExclusivePullCount || l.isCopySource && !s.hasBeenPulled {
+		s.hasBeenPulled = true
+		s.puller = l
+	}
+	return true
+}
+
+func (l *link) releaseSegment(s *Table) {
+	if s == nil || s.puller != l {
+		return
+	}
+	for _, waiter := range s.waiters {
+		waiter.enqueuePull(s, s.VNI())
+	}
+	s.puller, s.waiters = nil, nil
+}
+
+// completePull follows an answer. It returns the kind of its request, or noRequest if that must be repeated.
+func (l *link) completePull(vni fabric.VNI) requestKind {
+	p := l.pulls[vni]
+	if p.sent == noRequest {
+		return noRequest
+	}
+	answered := p.sent
+	l.outstandingCost -= p.cost
+	l.releaseSegment(l.owner.findSegment(vni))
+	if p.next == noRequest {
+		p.generation = p.offerGeneration
+	}
+	if p.sent = noRequest; p.next == noRequest && !p.hasOffer {
+		l.deletePull(vni)
+	} else if l.setPull(vni, p); p.next >= answered {
+		return noRequest
+	}
+	return answered
+}
+
+// releasePulls lets other links request the tenant segments that this one is sending.
+func (l *link) releasePulls(areRequestsLost bool) {
+	for _, vni := range slices.Sorted(maps.Keys(l.pulls)) {
+		if p := l.pulls[vni]; p.sent != noRequest {
+			if l.releaseSegment(l.owner.findSegment(vni)); areRequestsLost {
+				p.next, p.sent = max(p.next, p.sent), noRequest
+				l.setPull(vni, p)
+			}
+		}
+	}
+}
+
+// repeatPull follows a record that could not be merged. An answer that it was part of does not count.
+func (l *link) repeatPull(vni fabric.VNI) { l.addRequest(vni, max(l.pulls[vni].sent, repairRequest)) }

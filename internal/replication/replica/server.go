@@ -1,0 +1,260 @@
+package replica
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/tuning"
+	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// maxPullerCount is the number of peers that share PullWindow when more have offers.
+const maxPullerCount = 16
+
+// ServerHost is the reflector around a Server.
+type ServerHost interface {
+	ReadClock(now fabric.Instant) fabric.Timestamp
+	// RecordAddress follows the merge of record into s. previous is the former location. With isLoaded the
+	// record is new, and from a copy that is most of s.
+	RecordAddress(now fabric.Instant, s *table.Segment, record *fabric.Address, previous fabric.RackID, isLoaded bool)
+	// RecordDeletion precedes the removal of record from its table. isMarked is its table mark.
+	RecordDeletion(now fabric.Instant, record *fabric.Address, isMarked bool)
+	// RecordBinding follows a change. previous or current is nil if the key was or is absent.
+	RecordBinding(previous, current *fabric.Binding)
+	// ListLinkedRacks yields the racks that have a working link to a reachable switch.
+	ListLinkedRacks() iter.Seq[fabric.RackID]
+	// IsRackRetired reports whether rack has had links, and an operator has removed all.
+	IsRackRetired(rack fabric.RackID) bool
+	// CloseSessions precedes the discarding of a table that is behind the collection floor.
+	CloseSessions(now fabric.Instant)
+}
+
+// ServerConfig holds what is constant for a Server.
+type ServerConfig struct {
+	RouterID           fabric.RouterID
+	TombstoneRetention time.Duration
+	// SkipTimeout is the silence after which a peer is skipped.
+	SkipTimeout time.Duration
+	// Seed differs between the processes of one reflector.
+	Seed       uint64
+	Parameters *tuning.Parameters
+	// Observer may be nil.
+	Observer node.Observer
+}
+
+// ServerCounters counts events since the start of the process.
+type ServerCounters struct {
+	// Overflows counts the cursors that the log has passed, and Reconciliations the sessions without a valid one.
+	Overflows, Reconciliations uint64
+	BulkRecordsSent            uint64
+}
+
+// Server is a reflector's replica.
+type Server struct {
+	// Tracker tells how complete the table is.
+	Tracker  *readiness.Tracker
+	Counters ServerCounters
+
+	config      ServerConfig
+	host        ServerHost
+	incarnation wire.Incarnation
+	segments    table.Index[fabric.VNI, serverSegment]
+	// sortedVNIs caches the keys of segments. freeOrdinals holds those of deleted ones.
+	sortedVNIs   []fabric.VNI
+	freeOrdinals []uint32
+	byOrdinal    []*serverSegment
+	// reflectors is the part of peers that is in the mesh.
+	peers, reflectors []*Peer
+	log               changeLog
+	// ownCount is the number of the next changed address that the log has from no other reflector.
+	ownCount  uint64
+	unlogged  unloggedChanges
+	applied   table.RecentFilter
+	retention retention
+	suspects  suspects
+	unproven  unprovenRecords
+	racks     rackAnswers
+	// denied holds the suspects that their racks have denied, until releaseDenials.
+	denied  map[suspectKey]*suspicion
+	restore restoreState
+	// hasRequests means that some peer's queue of pulls may not be empty.
+	hasRequests bool
+	// pullCount is the number of pulls from working sessions, as of the last requests.
+	pullCount int
+	// isReadinessDue means that some switch may have an outdated Readiness.
+	isReadinessDue bool
+	// hasWaitingJoins means that some join may need a scoped round. urgent holds the tables of the open ones.
+	hasWaitingJoins bool
+	urgent          []*Table
+	chunk           chunk
+	output          changeBatch
+	receipts        wire.Receipts
+}
+
+type serverSegment struct {
+	Table
+	// ordinal is the tenant segment's bit in each Peer.subscriptions.
+	ordinal uint32
+	// changeCount and unloggedCount are the server's counts after the latest such change here.
+	changeCount, unloggedCount uint64
+	// creations is the tenant segment's share of the logged creations.
+	creations fabric.TokenBucket
+}
+
+// NewServer returns an empty replica without peers, which has yet to recover.
+func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server {
+	config.Observer = cmp.Or[node.Observer](config.Observer, node.NopObserver{})
+	s := &Server{
+		Tracker: readiness.NewTracker(config.RouterID, now, config.SkipTimeout), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
+		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now},
+	}
+	s.Tracker.DeferSwitches(now.Add(config.Parameters.SessionDelay))
+	return s
+}
+
+func (s *Server) getOrCreate(vni fabric.VNI) *serverSegment {
+	segment := s.segments.Get(vni)
+	if segment != nil {
+		return segment
+	}
+	segment = &serverSegment{Table: Table{Segment: table.NewSegment(vni)}, ordinal: uint32(s.segments.Count())}
+	if last := len(s.freeOrdinals) - 1; last >= 0 {
+		segment.ordinal, s.freeOrdinals = s.freeOrdinals[last], s.freeOrdinals[:last]
+		s.byOrdinal[segment.ordinal] = segment
+	} else {
+		s.byOrdinal = append(s.byOrdinal, segment)
+	}
+	s.segments.Set(vni, segment)
+	s.sortedVNIs = nil
+	return segment
+}
+
+// deleteIfUnused forgets a tenant segment that has no record, subscriber or pull.
+func (s *Server) deleteIfUnused(segment *serverSegment) {
+	isUsed := func(p *Peer) bool {
+		_, isPulling := p.pulls[segment.VNI()]
+		return isPulling || p.subscriptions.contains(segment.ordinal)
+	}
+	if segment.IsEmpty() && !slices.ContainsFunc(s.peers, isUsed) {
+		s.segments.Delete(segment.VNI())
+		s.sortedVNIs, s.freeOrdinals, s.byOrdinal[segment.ordinal] = nil, append(s.freeOrdinals, segment.ordinal), nil
+	}
+}
+
+// GetTable returns the records of vni, or nil. The caller may change only their marks.
+func (s *Server) GetTable(vni fabric.VNI) *table.Segment {
+	if segment := s.segments.Get(vni); segment != nil {
+		return &segment.Segment
+	}
+	return nil
+}
+
+// GetAddress returns the record of key, which may be a tombstone.
+func (s *Server) GetAddress(key fabric.Key) (record fabric.Address, isKnown bool) {
+	if segment := s.segments.Get(key.VNI); segment != nil {
+		return segment.Get(key.MAC)
+	}
+	return fabric.Address{}, false
+}
+
+// GetBinding returns the record of key, which may be a tombstone.
+func (s *Server) GetBinding(key fabric.BindingKey) (record fabric.Binding, isKnown bool) {
+	if segment := s.segments.Get(key.VNI); segment != nil {
+		return segment.Bindings.Get(key.IP)
+	}
+	return fabric.Binding{}, false
+}
+
+// ListVNIs returns an immutable list in ascending order.
+func (s *Server) ListVNIs() []fabric.VNI {
+	if s.sortedVNIs == nil {
+		s.sortedVNIs = s.segments.ListKeys()
+	}
+	return s.sortedVNIs
+}
+
+// PrefetchBatch overlaps the cache misses of the batch of keys that starts at index, if one does.
+func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabric.Key) {
+	if index%table.PrefetchBatchSize != 0 {
+		return
+	}
+	var prefetcher table.Prefetcher
+	for end := min(keyCount, index+table.PrefetchBatchSize); index < end; index++ {
+		key := getKey(index)
+		if segment := s.GetTable(key.VNI); segment != nil {
+			prefetcher.Add(segment, key.MAC)
+		}
+	}
+	prefetcher.Flush()
+}
+
+// Advance sends the requests, markers and answers to markers that are due, and collects tombstones. It reports
+// whether work remains. Changes and answers to requests wait for the owner's calls of each Peer.
+func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
+	if s.IsRestoring() {
+		return false
+	}
+	s.sendRequests(now)
+	s.advanceVerification(now)
+	hasWork = s.reviewSuspects(now)
+	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue
+	s.updateReadiness()
+	hasWork = s.advanceScope(now) || s.isReadinessDue || hasWork
+	s.advanceFloor(now)
+	return s.collectTombstones(now) || hasWork
+}
+
+// updateReadiness tells a few switches per call that the table is complete, because each is offered all its tenant segments first.
+func (s *Server) updateReadiness() {
+	if !s.isReadinessDue {
+		return
+	}
+	budget := s.config.Parameters.ReadinessBudget
+	s.isReadinessDue = false
+	for _, p := range s.peers {
+		p.updateReadiness(&budget)
+	}
+}
+
+// isLoading reports whether the table is too incomplete to be worth an offer to a switch.
+func (s *Server) isLoading() bool {
+	return s.IsRestoring() || s.pullCount > s.config.Parameters.JoinWindow && !s.Tracker.HasRecovered()
+}
+
+// sendRequests keeps about PullWindow records in flight. More would only fill the queues that liveness and changes share.
+func (s *Server) sendRequests(now fabric.Instant) {
+	if !s.hasRequests {
+		return
+	}
+	credit, busyCount := s.config.Parameters.PullWindow, 0
+	for _, p := range s.peers {
+		if p.hasRequests() || p.outstandingCost > 0 {
+			busyCount++
+		}
+	}
+	// A request may exceed the share. One connection is slow on a lossy path, so it never takes the credit of others.
+	share := max(1, credit/min(busyCount+1, maxPullerCount))
+	for _, p := range s.peers {
+		if !p.isSuspended {
+			credit -= min(p.outstandingCost, share)
+		}
+	}
+	// The mesh gets a burst of routes by the log, so its offers can wait, unless a switch waits for a round.
+	s.hasRequests = s.isInBurst(now) && s.unlogged.routedAt >= s.unlogged.startedAt && !s.Tracker.HasRounds()
+	s.pullCount = 0
+	for _, p := range s.peers {
+		if p.hasRequests() && (!p.isReflector || !s.hasRequests) {
+			p.stateFloor()
+			credit -= min(share, p.sendRequests(min(credit, share-p.outstandingCost)))
+		}
+		if p.isIntroduced && !p.isSuspended {
+			s.pullCount += len(p.pulls)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// New records that come too fast for the log reach the peers by an Offer. journal/tenant-bursts.md explains who waits for one.
+
+const (
+	// quietTimeDivisor is the length of a burst over that of the gap which ends it.
+	quietTimeDivisor = 24
+	// The share of a tenant segment or rack in the rate and burst of creations is one over these.
+	segmentShareDivisor, rackShareDivisor = 8, 4
+)
+
+// unloggedChanges counts the new records that came too fast for the log.
+type unloggedChanges struct {
+	// count starts at 1, so that a cursor with zero is owed every tenant segment.
+	count uint64
+	// A burst lasts from startedAt until getQuietTime after latestAt.
+	startedAt, latestAt fabric.Instant
+	// routedAt is the latest unlogged change that was no copy, and overloadedAt the latest that no share has caused.
+	routedAt, overloadedAt fabric.Instant
+	// sampledCount is count at sampledAt. quietCount is the sample before it, at least getQuietTime earlier.
+	quietCount, sampledCount uint64
+	sampledAt                fabric.Instant
+	creations, copies        fabric.TokenBucket
+	byRack                   table.Index[fabric.RackID, rackCreations]
+}
+
+type rackCreations struct {
+	// reserve admits the few creations of a quiet rack while the whole fabric exceeds the rate.
+	share, reserve fabric.TokenBucket
+}
+
+// chargeBucket reports whether bucket has a token that costs interval within burstTime. It charges a refused one too,
+// up to maxDebt, so that none of a burst is logged while it lasts: its tenant segments will be reconciled anyway.
+func chargeBucket(now fabric.Instant, bucket *fabric.TokenBucket, interval, burstTime, maxDebt time.Duration) (hasToken bool) {
+	fullAt := max(fabric.Instant(*bucket), now).Add(interval)
+	*bucket = max(*bucket, fabric.TokenBucket(min(fullAt, now.Add(burstTime+maxDebt))))
+	return fullAt.Sub(now) <= burstTime
+}
+
+// admitCreation reports whether the new record of rack in segment is logged. A tenant segment or rack beyond its
+// share gets only the first half of the common burst, so it cannot exhaust the bucket for the others.
+func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack fabric.RackID, isBulk bool) bool {
+	u, parameters := &s.unlogged, s.config.Parameters
+	burstTime, maxDebt := parameters.CreationBurstTime, parameters.OfferQuietTime
+	if isBulk {
+		return chargeBucket(now, &u.copies, time.Second/time.Duration(parameters.CopyRate), burstTime, maxDebt)
+	}
+	buckets := u.byRack.Get(rack)
+	if buckets == nil {
+		buckets = new(rackCreations)
+		u.byRack.Set(rack, buckets)
+	}
+	// A logged record costs one delivery per peer.
+	interval := time.Second / time.Duration(parameters.CreationRate*max(1, parameters.CreationPeerCount/max(1, len(s.peers))))
+	isWithinShare := chargeBucket(now, &segment.creations, segmentShareDivisor*interval, burstTime, maxDebt) &&
+		chargeBucket(now, &buckets.share, rackShareDivisor*interval, burstTime, maxDebt)
+	if !isWithinShare && !s.isOverloaded(now) {
+		return chargeBucket(now, &u.creations, interval, burstTime/2, min(maxDebt, burstTime/4))
+	}
+	if chargeBucket(now, &u.creations, interval, burstTime, maxDebt) {
+		return true
+	}
+	u.overloadedAt = now
+	return chargeBucket(now, &buckets.reserve, time.Second/time.Duration(parameters.RackCreationRate), burstTime, burstTime)
+}
+
+// recordUnlogged makes segment due for an Offer.
+func (s *Server) recordUnlogged(now fabric.Instant, segment *serverSegment, isBulk bool) {
+	u := &s.unlogged
+	if !s.isInBurst(now) {
+		u.startedAt = now
+	}
+	if now.Sub(u.sampledAt) >= s.getQuietTime() {
+		u.quietCount, u.sampledCount, u.sampledAt = u.sampledCount, u.count, now
+	}
+	if u.count++; !isBulk {
+		u.routedAt = now
+	}
+	segment.unloggedCount, u.latestAt = u.count, now
+}
+
+// getQuietTime returns the time without an unlogged change that ends the burst. A long one has longer gaps, and costs more to repeat.
+func (s *Server) getQuietTime() time.Duration {
+	return max(s.config.Parameters.OfferQuietTime, s.unlogged.latestAt.Sub(s.unlogged.startedAt)/quietTimeDivisor)
+}
+
+func (s *Server) isInBurst(now fabric.Instant) bool {
+	u := &s.unlogged
+	return u.latestAt != 0 && now.Sub(u.latestAt) < s.getQuietTime() && now.Sub(u.startedAt) < s.config.Parameters.MaxOfferDelay
+}
+
+// isOverloaded reports whether the whole fabric creates addresses too fast, as in a cold start.
+func (s *Server) isOverloaded(now fabric.Instant) bool {
+	return s.unlogged.overloadedAt != 0 && now.Sub(s.unlogged.overloadedAt) < s.config.Parameters.OfferQuietTime
+}
+
+// offerQuietSegments offers the tenant segments whose own burst has ended while that of another goes on. In a
+// burst of the whole fabric they wait, because nearly each would be offered again.
+func (p *Peer) offerQuietSegments() {
+	u, offeredCount := &p.server.unlogged, p.stream.offeredCount
+	if offeredCount != 0 && offeredCount < u.quietCount && u.overloadedAt < u.startedAt && u.routedAt >= u.startedAt {
+		p.sendOffers(u.quietCount)
+	}
+}
+
+// isBursting reports whether the switch is a source of a burst of the whole fabric that goes on. Its requests wait for the end,
+// because an answer now would have to be repeated then.
+func (p *Peer) isBursting(now fabric.Instant) bool {
+	return p.burstAt >= p.server.unlogged.startedAt && p.server.isInBurst(now)
+}
+
+// recordRouteSource follows a route of rack. On a standby feed that is a repeat, so it cannot ask admitCreation.
+func (p *Peer) recordRouteSource(now fabric.Instant, rack fabric.RackID) {
+	if buckets := p.server.unlogged.byRack.Get(rack); buckets != nil && fabric.Instant(buckets.reserve).Sub(now) > p.parameters.CreationBurstTime {
+		p.burstAt = now
+	}
+}

@@ -1,0 +1,329 @@
+package replica
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// Session is a reflector's session with a Peer. Only a switch's needs more than Send.
+type Session interface {
+	Transport
+	// AdmitAddress decides on a switch's record, and may complete it. A route is new, and any other record a copy.
+	AdmitAddress(now fabric.Instant, record *fabric.Address, isRoute bool) bool
+	AdmitBinding(record *fabric.Binding, isRoute bool) bool
+	// SendRackSegments lists the tenant segments that the switch must import.
+	SendRackSegments()
+}
+
+// Peer is a configured reflector or switch.
+type Peer struct {
+	link
+	// Racks and ImportsAll select the changes that a switch gets without a subscription.
+	Racks      table.RackSet
+	ImportsAll bool
+	// NeedsRelays means that a reflector has no session with some origin of changes, so its relays do not wait.
+	NeedsRelays bool
+
+	id          fabric.RouterID
+	server      *Server
+	source      *readiness.Source
+	isReflector bool
+	// startedAt is an instant at or after the peer's start.
+	startedAt fabric.Instant
+	// storedAt and hasHeardSwitches are from a reflector's last Progress.
+	storedAt         fabric.Timestamp
+	hasHeardSwitches bool
+	// merged is the latest run of a reflector's numbered changes that this table has merged.
+	merged wire.Receipt
+	peerSession
+}
+
+// peerSession is the part of a Peer that ends with its session.
+type peerSession struct {
+	session       Session
+	subscriptions bitSet
+	stream        stream
+	relays        relays
+	// readiness is the last one sent to a switch.
+	readiness wire.Readiness
+	// wasServed means that some Readiness was complete.
+	wasServed bool
+	// acceptsPartialAnswers means that the switch has sent a Readiness that asks for them.
+	acceptsPartialAnswers bool
+	// copyEpochCount counts the values of readiness.CopyEpoch.
+	copyEpochCount uint32
+	// burstAt is when the switch last sent a route of a rack whose new addresses are not logged.
+	burstAt fabric.Instant
+	// heldMarkers holds those that a reflector has sent while this one restores its table.
+	heldMarkers []wire.Marker
+	// denial collects the verdicts of one event.
+	denial wire.Denial
+	// hasDropped means that a record since the last call of TakeDropped was not merged.
+	hasDropped bool
+}
+
+type bitSet []uint64
+
+func (set bitSet) contains(index uint32) bool {
+	return int(index/64) < len(set) && set[index/64]>>(index%64)&1 != 0
+}
+
+func (set *bitSet) add(index uint32) {
+	*set = append(*set, make([]uint64, max(0, int(index/64)+1-len(*set)))...)
+	(*set)[index/64] |= 1 << (index % 64)
+}
+
+func (set bitSet) remove(index uint32) {
+	if int(index/64) < len(set) {
+		set[index/64] &^= 1 << (index % 64)
+	}
+}
+
+// AddPeer adds a peer without a session.
+func (s *Server) AddPeer(now fabric.Instant, id fabric.RouterID, isReflector bool) *Peer {
+	p := &Peer{link: link{isCopySource: !isReflector}, id: id, server: s, isReflector: isReflector}
+	p.owner, p.parameters, p.source = p, s.config.Parameters, s.Tracker.AddSource(now, id, isReflector, p)
+	if s.peers = append(s.peers, p); isReflector {
+		s.reflectors = append(s.reflectors, p)
+	}
+	return p
+}
+
+// Remove forgets a peer without a session.
+func (p *Peer) Remove(now fabric.Instant) {
+	s := p.server
+	s.Tracker.RemoveSource(now, p.source)
+	if slices.Contains(s.reflectors, p) {
+		s.retention.tableLostAt = now
+	}
+	isRemoved := func(other *Peer) bool { return other == p }
+	s.peers, s.reflectors = slices.DeleteFunc(s.peers, isRemoved), slices.DeleteFunc(s.reflectors, isRemoved)
+}
+
+// OpenSession sends the Introduction.
+func (p *Peer) OpenSession(session Session) {
+	s := p.server
+	p.session, p.transport = session, session
+	p.stream.stated.Floor = s.retention.floor
+	session.Send(&wire.Introduction{Incarnation: s.incarnation, Floor: s.retention.floor, Cursor: p.cursor})
+}
+
+// CloseSession keeps the cursor into a reflector's log, and its unmerged offers.
+func (p *Peer) CloseSession(now fabric.Instant) {
+	if p.closeSession(); !p.isReflector {
+		// A switch offers again in its next session.
+		p.pulls, p.queue, p.urgentQueue = nil, nil, nil
+	}
+	p.peerSession, p.Racks, p.NeedsRelays, p.server.hasRequests = peerSession{}, table.RackSet{}, false, true
+	p.server.Tracker.CloseSession(now, p.source)
+}
+
+// SetSuspended records whether the session is silent.
+func (p *Peer) SetSuspended(now fabric.Instant, isSuspended bool) {
+	p.setSuspended(isSuspended)
+	p.server.hasRequests = true
+	p.server.Tracker.SetSuspended(now, p.source, isSuspended)
+}
+
+// SetAbsence records what the probes show of a peer without a working session.
+func (p *Peer) SetAbsence(now fabric.Instant, evidence readiness.Absence) {
+	p.server.Tracker.SetAbsence(now, p.source, evidence)
+}
+
+// SetExcluded records whether the bound on the wait for the peer has passed.
+func (p *Peer) SetExcluded(now fabric.Instant, isExcluded bool) {
+	p.server.Tracker.SetExcluded(now, p.source, isExcluded)
+}
+
+// GetProgress returns what the working session has contributed to a recovery.
+func (p *Peer) GetProgress() readiness.Progress { return p.server.Tracker.GetProgress(p.source) }
+
+// IsSkipped reports whether the peer counts as out of reach.
+func (p *Peer) IsSkipped() bool { return p.source.IsSkipped() }
+
+// HasBeenFlushed reports whether a marker of this session has returned.
+func (p *Peer) HasBeenFlushed() bool { return p.source.IsFlushed() }
+
+// HasEverBeenFlushed is HasBeenFlushed for any session. A switch's next session need not get a marker.
+func (p *Peer) HasEverBeenFlushed() bool { return p.source.HasEverBeenFlushed() }
+
+// AcceptsCopies reports whether the switch may send a copy of another rack's record in vni.
+func (p *Peer) AcceptsCopies(vni fabric.VNI) bool {
+	return p.server.Tracker.NeedsCopies(p.source) || p.pulls[vni].sent != noRequest
+}
+
+// TakeDropped reports whether a record since the last call must be sent again.
+func (p *Peer) TakeDropped() (hasDropped bool) {
+	hasDropped, p.hasDropped = p.hasDropped, false
+	return hasDropped
+}
+
+func (p *Peer) hasRequests() bool {
+	return len(p.queue)+len(p.urgentQueue) > 0 && p.isIntroduced && !p.isSuspended
+}
+
+func (p *Peer) findSegment(vni fabric.VNI) *Table { return &p.server.getOrCreate(vni).Table }
+
+func (p *Peer) resolveOffer(*Table, bool) {}
+
+// hasHeld rewinds the logged changes of s. Most offers differ only by those that were in flight.
+func (p *Peer) hasHeld(s *Table, digest uint64) bool {
+	held := s.GetRootDigest()
+	for change := range p.server.log.listChanges(p.server.segments.Get(s.VNI())) {
+		if held -= change.DigestDelta; held == digest {
+			return true
+		}
+	}
+	return false
+}
+
+// HandleMessage applies message, and reports whether it belongs to replication.
+func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandled bool, err error) {
+	switch message := message.(type) {
+	case *wire.Follow:
+		for _, vni := range message.VNIs {
+			p.subscriptions.add(p.server.getOrCreate(vni).ordinal)
+		}
+		return true, nil
+	case *wire.Introduction:
+		return true, p.receiveIntroduction(now, message)
+	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Unsubscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.MarkerAck,
+		*wire.Revocation, *wire.Readiness, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts, *wire.Gaps, *wire.Suspects, *wire.Denial:
+		if !p.isIntroduced {
+			return true, ErrNotIntroduced
+		}
+		return true, p.receiveMessage(now, message)
+	}
+	return false, nil
+}
+
+func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
+	s := p.server
+	switch message := message.(type) {
+	case *wire.Addresses:
+		p.receiveAddresses(now, message)
+	case *wire.Gaps:
+		p.statedGaps = message.Gaps
+	case *wire.Suspects:
+		switch {
+		case !p.isReflector:
+			p.judgeSuspects(now, message)
+		case message.IsMerged:
+			p.receiveUnproven(message)
+		default:
+			p.answerInquiry(message)
+		}
+	case *wire.Denial:
+		p.receiveDenial(now, message)
+	case *wire.Numbering:
+		if p.isReflector {
+			p.receiveNumbering(message)
+		}
+	case *wire.ReceiptRequest:
+		p.relays.isOwed = p.isReflector
+	case *wire.Receipts:
+		p.receiveReceipts(message)
+	case *wire.Bindings:
+		p.receiveBindings(now, message)
+	case *wire.Subscribe:
+		for index := 0; !p.isReflector && index < len(message.Subscriptions); index++ {
+			p.subscriptions.add(s.getOrCreate(message.Subscriptions[index].VNI).ordinal)
+		}
+		s.hasWaitingJoins = s.hasWaitingJoins || !p.isReflector && !p.readiness.IsComplete
+		return p.addTransfers(message.Subscriptions)
+	case *wire.Unsubscribe:
+		for _, vni := range message.VNIs {
+			if segment := s.segments.Get(vni); segment != nil {
+				p.subscriptions.remove(segment.ordinal)
+			}
+		}
+	case *wire.Offer:
+		return p.receiveOffer(message)
+	case *wire.SegmentsComplete:
+		for _, answered := range message.Segments {
+			p.completeSegment(answered)
+		}
+		s.hasRequests = true
+	case *wire.Progress:
+		p.recordProgress(message)
+		p.storedAt, p.hasHeardSwitches = message.StoredAt, message.HasHeardSwitches
+		s.mergeFloor(now, message.Floor)
+	case *wire.Marker:
+		if p.isReflector && !p.receiveMarker(now, message) {
+			return ErrOutstanding
+		}
+	case *wire.MarkerAck:
+		p.generation++
+		s.Tracker.ReceiveAcknowledgement(now, p.source, message, p.generation)
+	case *wire.Readiness:
+		p.acceptsPartialAnswers, s.isReadinessDue = message.IsProvisional, true
+	case *wire.Revocation:
+		s.Tracker.ReceiveRevocation(p.source)
+	}
+	return nil
+}
+
+// receiveMarker reports false past the limit.
+func (p *Peer) receiveMarker(now fabric.Instant, marker *wire.Marker) bool {
+	if p.server.IsRestoring() {
+		return p.holdMarker(marker)
+	}
+	p.server.prioritizeScope(marker.Scope)
+	return p.server.Tracker.ReceiveMarker(now, p.source, marker)
+}
+
+// completeSegment follows an answer. Unless it describes an empty table, a switch's has all of its last offer.
+func (p *Peer) completeSegment(answered wire.SegmentDigest) {
+	pulled := p.pulls[answered.VNI]
+	if digest := pulled.sentDigest; p.completePull(answered.VNI) != noRequest && p.isCopySource && digest != 0 && !pulled.hasOffer && answered.RecordCount != 0 &&
+		p.server.suspects.postponedCount == 0 {
+		if s := p.findSegment(answered.VNI); !slices.Contains(s.merged, digest) {
+			s.merged = append(s.merged[max(0, len(s.merged)+1-maxMergedCount):], digest)
+		}
+	}
+}
+
+func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introduction) error {
+	s := p.server
+	if p.isIntroduced {
+		return ErrNotIntroduced
+	}
+	if s.mergeFloor(now, introduction.Floor); p.session == nil {
+		return nil
+	}
+	startedAt := now.Add(-introduction.Uptime)
+	if !p.introduce(introduction) {
+		startedAt = min(startedAt, p.startedAt)
+	}
+	p.startedAt, s.hasRequests = startedAt, true
+	if s.Tracker.OpenSession(now, p.source); !p.isReflector {
+		if s.Tracker.Require(startedAt); s.NeedsRoutes() {
+			// A restarted switch raises its links only at a marker that asks for routes, and the recovery may wait for them.
+			s.Tracker.RequestMarker(p.source)
+		}
+	}
+	p.sendUnproven(s.unproven.listSorted())
+	p.startStream(introduction.Cursor)
+	p.flush(!p.isOfferPremature())
+	return nil
+}
+
+func (p *Peer) receiveOffer(offer *wire.Offer) error {
+	s := p.server
+	if !p.isReflector && !s.Tracker.NeedsCopies(p.source) {
+		// The next CopyEpoch makes the switch offer again.
+		p.updateCopyEpoch()
+		return nil
+	}
+	for _, offered := range offer.Segments {
+		p.addOffer(p.findSegment(offered.VNI), offered)
+	}
+	if s.hasRequests = true; len(p.pulls) > maxOutstandingCount {
+		return ErrOutstanding
+	}
+	return nil
+}

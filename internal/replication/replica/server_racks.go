@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"iter"
+	"time"
+
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// A rack announces every VM on a new link, and its switches probe the suspects that they are asked about. So it denies an
+// address by having a working link for long enough, while the address stays absent.
+
+// denialTime exceeds the 1 s after which a rack repeats an announcement without a verdict.
+const denialTime = 1500 * time.Millisecond
+
+// rackAnswers holds the racks that have had a working link to a reachable switch.
+type rackAnswers map[fabric.RackID]rackAnswer
+
+type rackAnswer struct {
+	// dueAt is when the rack will have announced every VM, or zero while it has no working link.
+	dueAt fabric.Instant
+	// answeredAt is the latest instant at which the table had every VM of the rack, or zero.
+	answeredAt fabric.Instant
+}
+
+// update takes the racks that have a working link now. Without isFlushed some switch may still hold their routes.
+func (answers rackAnswers) update(now fabric.Instant, linked iter.Seq[fabric.RackID], isFlushed bool) rackAnswers {
+	updated := make(rackAnswers, len(answers))
+	for rack := range linked {
+		answer := answers[rack]
+		if answer.dueAt == 0 {
+			answer.dueAt = now.Add(denialTime)
+		} else if now >= answer.dueAt && isFlushed {
+			answer.answeredAt = now
+		}
+		updated[rack] = answer
+	}
+	for rack, answer := range answers {
+		if _, isLinked := updated[rack]; !isLinked && answer.answeredAt != 0 {
+			updated[rack] = rackAnswer{answeredAt: answer.answeredAt}
+		}
+	}
+	return updated
+}
+
+// postpone follows a route for a suspect of rack, which is therefore still announcing.
+func (answers rackAnswers) postpone(now fabric.Instant, rack fabric.RackID) {
+	if answer := answers[rack]; answer.dueAt != 0 {
+		answers[rack] = rackAnswer{max(answer.dueAt, now.Add(announcementTime)), answer.answeredAt}
+	}
+}

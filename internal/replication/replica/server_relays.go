@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// A reflector owes each other one the changes of a third, which that one has nearly always received from their
+// origin. So the origin numbers its own changes, and a relay is omitted if a Receipts message covers its number.
+// The relays wait for the answer to a request and for no timer, so a slow peer gets no more of them than a fast one.
+
+// serial identifies a changed address among those that one incarnation has sent to the whole mesh. Zero is none.
+type serial struct {
+	incarnation wire.Incarnation
+	number      uint64
+}
+
+// relays is the part of a session with a reflector that decides which relays it needs.
+type relays struct {
+	// receipts is the peer's last answer. It is about the changes below askedEnd, the log's count at the last request.
+	receipts []wire.Receipt
+	askedEnd uint64
+	// isAwaited means that the peer has not answered that request, and isOwed that this reflector has not answered the peer's.
+	isAwaited, isOwed bool
+	// numberedCount is the number of records of the peer's last Numbering that have not arrived.
+	numberedCount int
+}
+
+func (p *Peer) receiveNumbering(numbering *wire.Numbering) {
+	if p.merged.Incarnation != p.incarnation || p.merged.End != numbering.First {
+		p.merged = wire.Receipt{Reflector: p.id, Incarnation: p.incarnation, First: numbering.First, End: numbering.First}
+	}
+	p.relays.numberedCount = int(numbering.Count)
+}
+
+// takeSerials returns the serial of the first record of message, or zero. The others follow it.
+func (p *Peer) takeSerials(message *wire.Addresses) (first serial) {
+	if message.IsBulk || len(message.Records) > p.relays.numberedCount {
+		p.relays.numberedCount = 0
+		return serial{}
+	}
+	first = serial{p.incarnation, p.merged.End}
+	p.relays.numberedCount -= len(message.Records)
+	p.merged.End += uint64(len(message.Records))
+	return first
+}
+
+func (p *Peer) receiveReceipts(message *wire.Receipts) {
+	p.relays.receipts, p.relays.isAwaited = append(p.relays.receipts[:0], message.Ranges...), false
+}
+
+// answerReceiptRequest tells the peer which changes of the other reflectors this table has merged, if it has asked.
+func (p *Peer) answerReceiptRequest() {
+	if !p.relays.isOwed {
+		return
+	}
+	answer := &p.server.receipts
+	answer.Ranges, p.relays.isOwed = answer.Ranges[:0], false
+	for _, origin := range p.server.reflectors {
+		if origin != p && origin.merged.First < origin.merged.End && len(answer.Ranges) < wire.MaxReceiptCount {
+			answer.Ranges = append(answer.Ranges, origin.merged)
+		}
+	}
+	p.transport.Send(answer)
+}
+
+// getRelayEnd returns the index below which the relays wait no longer.
+func (p *Peer) getRelayEnd() uint64 {
+	switch log, st := &p.server.log, &p.stream; {
+	case p.NeedsRelays || len(p.server.reflectors) < 2:
+		return log.count
+	case p.relays.isAwaited:
+		return st.index
+	case log.count-max(st.index, p.relays.askedEnd) <= uint64(p.parameters.MaxUnaskedRelayCount):
+		return log.count
+	default:
+		return max(st.index, p.relays.askedEnd)
+	}
+}
+
+// requestReceipts asks about the relays that are still unsent.
+func (p *Peer) requestReceipts() {
+	if r := &p.relays; !r.isAwaited && p.stream.index < p.server.log.count {
+		r.isAwaited, r.askedEnd = true, p.server.log.count
+		p.transport.Send(&wire.ReceiptRequest{})
+	}
+}
+
+// sendRelays sends the changes of other reflectors below end, unless the peer has them.
+func (p *Peer) sendRelays(end uint64) (hasSent bool) {
+	s, st := p.server, &p.stream
+	var receipt wire.Receipt
+	for s.output.reset(); st.index < end; st.index++ {
+		entry := s.log.get(st.index)
+		if entry.origin == nil || entry.origin == p {
+			continue
+		}
+		if receipt.Reflector != entry.origin.id {
+			receipt = p.relays.findReceipt(entry.origin.id)
+		}
+		isReceived := entry.serial.incarnation == receipt.Incarnation && entry.serial.number >= receipt.First && entry.serial.number < receipt.End
+		if !isReceived && p.isSendable(st.index, entry) {
+			s.output.add(entry)
+		}
+	}
+	return s.output.send(p.transport)
+}
+
+func (r *relays) findReceipt(origin fabric.RouterID) wire.Receipt {
+	if index := slices.IndexFunc(r.receipts, func(receipt wire.Receipt) bool { return receipt.Reflector == origin }); index >= 0 {
+		return r.receipts[index]
+	}
+	return wire.Receipt{Reflector: origin}
+}

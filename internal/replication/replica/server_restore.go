@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// The disk is one more source. While it is read, a reflector relays changes as one with an empty disk does. It
+// sends no offer, request or marker, answers none, and states nothing that rests on the disk.
+
+type restoreState struct {
+	isActive bool
+	// verifiedAt is the disk's. The records that are restored under a later floor may have been deleted.
+	verifiedAt fabric.Timestamp
+	// origin describes the records of the disk.
+	origin wire.Origin
+}
+
+// Conflict is an address that has changed while its tenant segment was not restored yet.
+type Conflict struct {
+	// Stored is the zero value if the disk lacks the address. The table now has the later of the two.
+	Stored, Received fabric.Address
+}
+
+// BeginRestore takes over the disk's collection state, before any session.
+func (s *Server) BeginRestore(metadata node.StoreMetadata) {
+	r, stored := &s.retention, metadata.Retention
+	r.floor, r.verifiedAt, r.gaps, r.storedAt = stored.Horizon, max(stored.VerifiedAt, stored.Horizon), stored.Gaps, stored.VerifiedAt
+	held := fabric.Span{End: stored.VerifiedAt}
+	if metadata.SavedAt > stored.VerifiedAt.Add(s.config.TombstoneRetention/2) {
+		// A reflector was absent, so the disk may have the only copy of a record that was accepted long after its claim.
+		held = fabric.Span{Start: metadata.SavedAt, End: metadata.SavedAt}
+	}
+	s.restore = restoreState{isActive: true, verifiedAt: r.verifiedAt, origin: wire.Origin{Held: held, IsBackup: metadata.IsBackup}}
+}
+
+// IsRestoring reports whether FinishRestore is outstanding.
+func (s *Server) IsRestoring() bool { return s.restore.isActive }
+
+// RestoreTable takes over the disk's addresses of one tenant segment, without a call of the host. discarded
+// holds those that are behind the floor, and are suspects now.
+func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, discarded []fabric.Address) {
+	if floor := s.retention.floor; floor > s.restore.verifiedAt {
+		loaded.DeleteFunc(func(record *fabric.Address, _ bool) bool {
+			if isOldAddress(record, floor) {
+				discarded = append(discarded, *record)
+				s.addOwnSuspect(&suspectAddress{*record})
+			}
+			return isOldAddress(record, floor)
+		})
+	}
+	segment := s.getOrCreate(loaded.VNI())
+	var everything table.Difference
+	received, _ := everything.AppendNext(&segment.Segment, nil, math.MaxInt)
+	for _, record := range received {
+		stored, _ := loaded.Get(record.MAC)
+		conflicts = append(conflicts, Conflict{stored, record})
+	}
+	s.log.replayChanges(segment, &loaded)
+	for index := range received {
+		loaded.Merge(&received[index])
+		loaded.SetMark(received[index].MAC, segment.SetMark(received[index].MAC, false))
+	}
+	loaded.Bindings = segment.Bindings
+	s.unlogged.count++
+	segment.Segment, segment.unloggedCount = loaded, s.unlogged.count
+	return conflicts, discarded
+}
+
+// RestoreBinding takes over a binding from the disk. It returns the one that it has replaced, which may have no rack.
+func (s *Server) RestoreBinding(record *fabric.Binding) (previous fabric.Binding, isApplied bool) {
+	if s.retention.floor > s.restore.verifiedAt && isOldBinding(record, s.retention.floor) {
+		// The next commit deletes it from the disk.
+		s.host.RecordBinding(record, record)
+		s.addOwnSuspect(&suspectBinding{*record})
+		return previous, false
+	}
+	return s.getOrCreate(record.VNI).MergeBinding(record)
+}
+
+// FinishRestore starts the recovery. Without isIntact the disk has lost a part, so it proves nothing about tombstones.
+func (s *Server) FinishRestore(now fabric.Instant, isIntact bool) {
+	if r := &s.retention; !isIntact {
+		r.history, r.storedAt = history{}.skipTo(r.floor), 0
+	}
+	s.restore.isActive, s.hasRequests = false, true
+	for _, p := range s.reflectors {
+		for _, marker := range p.heldMarkers {
+			p.receiveMarker(now, &marker)
+		}
+		p.heldMarkers = nil
+	}
+}
+
+// holdMarker keeps a reflector's marker until FinishRestore. It reports false past the limit.
+func (p *Peer) holdMarker(marker *wire.Marker) bool {
+	p.heldMarkers = append(p.heldMarkers, wire.Marker{ID: marker.ID, Asked: slices.Clone(marker.Asked), Scope: slices.Clone(marker.Scope)})
+	return len(p.heldMarkers) <= maxOutstandingCount
+}

@@ -1,0 +1,57 @@
+package driver
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/core/node"
+)
+
+func TestShortMessageOvertakesRoundOfBulkReads(t *testing.T) {
+	const senderCount, bulkSize, marker = 16, 32 * maxReadSize, 1
+	driver := openDriver(t)
+	dialDriver := func() net.Conn {
+		connection, err := net.Dial("tcp4", driver.local.String())
+		requireNoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		return connection
+	}
+	quiet := dialDriver()
+	var receivedSize, closedCount, overtakingCount int
+	var isMarkerSent, isMarkerReceived bool
+	startDriver(t, driver, &scriptedMachine{
+		onStream: func(_ node.ConnectionID, data []byte) {
+			if data[0] == marker {
+				isMarkerReceived = true
+				return
+			}
+			receivedSize += len(data)
+			switch {
+			case isMarkerReceived:
+			case isMarkerSent:
+				overtakingCount++
+				time.Sleep(maxInputTime)
+			case driver.streams.bulkReads.roundLength >= senderCount*3/4:
+				_, err := quiet.Write([]byte{marker})
+				isMarkerSent = err == nil
+				fallthrough
+			default:
+				time.Sleep(maxInputTime) // The senders fill their sockets meanwhile.
+			}
+		},
+		onDisconnect: func(node.ConnectionID) { closedCount++ },
+	})
+	for range senderCount {
+		sender := dialDriver()
+		go func() {
+			_, _ = sender.Write(make([]byte, bulkSize)) // receivedSize shows a failure.
+			sender.Close()
+		}()
+	}
+	waitUntil(t, driver, func() bool { return closedCount == senderCount })
+	if receivedSize != senderCount*bulkSize || !isMarkerReceived || overtakingCount >= senderCount/2 {
+		t.Errorf("received %d of %d bytes; the marker arrived (%t) after %d bulk reads, expected fewer than %d",
+			receivedSize, senderCount*bulkSize, isMarkerReceived, overtakingCount, senderCount/2)
+	}
+}

@@ -1,0 +1,177 @@
+// Package tap opens Linux TAP devices.
+package tap
+
+import (
+	"errors"
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// Device is an open TAP device. Its interface has carrier until Close, Release, Revert or HandOver, which each end
+// its use. Only WriteFrame may run concurrently with another method.
+type Device struct {
+	// Descriptor is non-blocking. Each read or write is one Ethernet frame.
+	Descriptor int
+	Identity   Identity
+	location   Location
+	// name is that of the device of Descriptor, which for Location.IsInterface is the second one.
+	name string
+	// namespaceReference is the last path that has named the network namespace.
+	namespaceReference string
+	// wasHandedOver means that Descriptor is from a HandOver.
+	wasHandedOver bool
+	// redirection is nil without Location.IsInterface.
+	redirection *redirection
+}
+
+// Open attaches to the existing device at location. It changes nothing unless that has the Identity expected.
+func Open(location Location, expected Identity) (*Device, error) {
+	device := &Device{Identity: expected, location: location, name: location.Name, namespaceReference: location.NamespacePath}
+	_, err := openInNamespace(location.NamespacePath, func() (*Device, error) {
+		if err := device.checkIdentity(); err != nil {
+			return nil, err
+		}
+		if location.IsInterface {
+			return device, device.openInterface()
+		}
+		return device, device.openTAP()
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open %v: %w", location, err)
+	}
+	return device, nil
+}
+
+// checkIdentity runs in the device's namespace.
+func (device *Device) checkIdentity() error {
+	description, err := inspectDevice(device.location)
+	if err == nil && description.Identity != device.Identity {
+		return ErrOtherDevice
+	}
+	return err
+}
+
+func (device *Device) openTAP() error {
+	if _, err := inspectDevice(Location{Name: getOwnName(device.Identity.Index)}); err == nil {
+		return errors.New("another VM is attached to it as an interface")
+	}
+	if err := device.openDescriptor(); err != nil {
+		return fmt.Errorf("%w; expected a single-queue TAP device that is not in use. Attach one that a hypervisor opens as 'interface'", err)
+	}
+	// The descriptor was attached by name, which may have changed its device since the first check.
+	err := device.checkIdentity()
+	if err == nil && !device.wasHandedOver {
+		err = removeFormerRedirection(device.Identity)
+	}
+	if err != nil {
+		device.Close()
+	}
+	return err
+}
+
+func (device *Device) openDescriptor() (err error) {
+	if device.Descriptor, err = receiveDescriptor(device.name); err == nil {
+		device.wasHandedOver = true
+		return nil
+	}
+	device.Descriptor, err = attachDescriptor(device.name)
+	return err
+}
+
+// attachDescriptor opens the TAP device name. If that does not exist, it does so until the descriptor is closed.
+func attachDescriptor(name string) (int, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return 0, err
+	}
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open /dev/net/tun: %w", err)
+	}
+	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
+	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+		return 0, errors.Join(err, unix.Close(descriptor))
+	}
+	return descriptor, nil
+}
+
+// getHardwareAddress returns the result of SIOCGIFHWADDR.
+func getHardwareAddress(request *unix.Ifreq) fabric.MAC {
+	// Ifreq has no accessor for the address, which follows the name and the address family.
+	return fabric.DecodeMAC(unsafe.Slice((*byte)(unsafe.Pointer(request)), unsafe.Sizeof(*request))[unix.IFNAMSIZ+2:])
+}
+
+// WriteFrame passes frame to the interface. It fails while that is down.
+func (device *Device) WriteFrame(frame []byte) error {
+	// The call never blocks. unix.Write would wake the runtime's monitor thread (journal/wake-up-cost.md).
+	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(device.Descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(frame))), uintptr(len(frame))); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// Verify returns an error once the device or its network namespace has been deleted. It repairs a redirection that
+// another program has removed, and returns an error if it cannot.
+func (device *Device) Verify() error {
+	if err := device.checkNamespace(); err != nil {
+		return err
+	}
+	if device.redirection != nil {
+		if device.redirection.repair() == nil {
+			return nil
+		}
+		// The first attempt may have timed out while the process was paused, or raced another program's change.
+		return device.redirection.repair()
+	}
+	return unix.IoctlIfreq(device.Descriptor, unix.TUNGETIFF, new(unix.Ifreq))
+}
+
+// Close leaves the device, and the redirection of an interface, in place for the next process's Open.
+func (device *Device) Close() {
+	_ = unix.Close(device.Descriptor) // Linux releases the descriptor in every case.
+	if device.redirection != nil {
+		device.redirection.close()
+	}
+}
+
+// Release is Close for good. An interface is set down, and drops the guest's frames also once it is up again.
+// With shouldReturnToHost it stays up instead, and the host gets them.
+func (device *Device) Release(shouldReturnToHost bool) {
+	switch {
+	case device.redirection == nil:
+	case shouldReturnToHost:
+		device.redirection.remove()
+	default:
+		device.redirection.setGuestDown()
+	}
+	device.prepareLastClose()
+	device.Close()
+}
+
+// Revert undoes Open, for a request that has failed.
+func (device *Device) Revert() {
+	switch {
+	case device.wasHandedOver:
+		device.HandOver()
+	case device.redirection != nil:
+		device.restoreInterface()
+	default:
+		device.Close()
+	}
+}
+
+// restoreInterface is Release that leaves an interface as it was before Open.
+func (device *Device) restoreInterface() {
+	if !device.redirection.wasUp {
+		device.redirection.setGuestDown()
+	}
+	if !device.redirection.wasRedirected {
+		device.redirection.remove()
+	}
+	device.prepareLastClose()
+	device.Close()
+}
