@@ -158,7 +158,7 @@ func TestReportShowsViolationsAndKeepsTextAsText(t *testing.T) {
 	const markup = `</script><b id="markup">x</b>`
 	result := report.New()
 	result.Violations[report.Loops] = 2
-	result.Excused, result.Move = map[report.Violation]int{report.LateMoves: 1}, report.NewFigure(nil, []float64{1500})
+	result.ExemptedDeadlines, result.Move = map[report.Violation]int{report.LateMoves: 1}, report.NewFigure(nil, []float64{1500})
 	result.Faults = []report.Fault{{Action: "kill", Targets: []string{markup}, Seconds: 1}}
 	result.Faults = append(result.Faults, report.Fault{Action: "pause", Targets: []string{"switch-2"}, Seconds: 3, UndoneSeconds: new(5.0), Outage: new(180.0)})
 	result.Examples[report.FalseDetection] = []report.Example{{Seconds: 4, Summary: "switch-0 declared rack 1 dead"}}

@@ -27,21 +27,21 @@ type flowMesh struct {
 	// sentCount is the number of datagrams of each flow, of which reportedCount were covered by takeReport.
 	sentCount, reportedCount uint32
 	arrivalCounts            map[flowName]map[uint32]int
-	// longestSilence is the longest time between two arrivals of a flow since the last report.
-	longestSilence time.Duration
-	arrivedAt      map[flowName]time.Time
+	// longestIdleTime is the longest time between two arrivals of a flow since the last report.
+	longestIdleTime time.Duration
+	arrivedAt       map[flowName]time.Time
 }
 
 // flowReport measures longestLoss in consecutive lost datagrams, so a stall of the test's process adds nothing to it.
-// longestSilence includes such stalls, and the time for which a guest queues datagrams while it resolves an IP.
+// longestIdleTime includes such stalls, and the time for which a guest queues datagrams while it resolves an IP.
 type flowReport struct {
-	longestLoss, longestSilence          time.Duration
+	longestLoss, longestIdleTime         time.Duration
 	sentCount, lostCount, duplicateCount int
 }
 
 func (report flowReport) String() string {
 	return fmt.Sprintf("longest loss %v, longest silence %v; %d of %d datagrams lost, %d duplicated",
-		report.longestLoss, report.longestSilence.Round(time.Millisecond), report.lostCount, report.sentCount, report.duplicateCount)
+		report.longestLoss, report.longestIdleTime.Round(time.Millisecond), report.lostCount, report.sentCount, report.duplicateCount)
 }
 
 // startFlowMesh expects guests[N] to be newGuest(N + 1).
@@ -100,7 +100,7 @@ func (mesh *flowMesh) receiveDatagrams(connection *net.UDPConn, name flowName) {
 		if counts := mesh.arrivalCounts[name]; counts != nil {
 			counts[binary.BigEndian.Uint32(number[:])]++
 			if previous, hasArrival := mesh.arrivedAt[name]; hasArrival {
-				mesh.longestSilence = max(mesh.longestSilence, time.Since(previous))
+				mesh.longestIdleTime = max(mesh.longestIdleTime, time.Since(previous))
 			}
 			mesh.arrivedAt[name] = time.Now()
 		}
@@ -154,6 +154,6 @@ func (mesh *flowMesh) takeReport() (report flowReport) {
 			report.longestLoss = max(report.longestLoss, gap)
 		}
 	}
-	report.longestSilence, mesh.longestSilence, mesh.reportedCount = mesh.longestSilence, 0, end
+	report.longestIdleTime, mesh.longestIdleTime, mesh.reportedCount = mesh.longestIdleTime, 0, end
 	return report
 }

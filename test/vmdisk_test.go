@@ -137,7 +137,7 @@ func TestChangeOfHostedVMIsSavedInAdvance(t *testing.T) {
 	nodes.expectStableLocation(getGuestMAC(supersededIndex), 2)
 }
 
-func TestStayOutlastsTheLossOfEitherFile(t *testing.T) {
+func TestLocationEpochOutlastsTheLossOfEitherFile(t *testing.T) {
 	t.Parallel()
 	for number := 1; number <= 2; number++ {
 		t.Run(fmt.Sprint(number), func(t *testing.T) {
@@ -189,7 +189,7 @@ func TestQueriesAreAnsweredWhileSaveIsBlocked(t *testing.T) {
 	nodes.expectCommand("vm wait --timeout 1ms"+formatVMFlags(1, 1), 2, vmstore.ErrStalled.Error())
 }
 
-func TestRestartOnStalledDiskContinuesTheStays(t *testing.T) {
+func TestRestartOnStalledDiskContinuesTheLocationEpochs(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()

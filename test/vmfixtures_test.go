@@ -68,8 +68,8 @@ func (nodes *testFabric) waitForFixtureStates(absentIndexes []int) {
 func TestReleasedVMFilesRestoreTheirVMs(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "ping")
-	// recordedStay is the sequence number in configured.stays.
-	const recordedStay fabric.Sequence = 1799536355744984626
+	// recordedLocationEpoch is the sequence number in configured.stays.
+	const recordedLocationEpoch fabric.Sequence = 1799536355744984626
 	for name, test := range map[string]struct {
 		release string
 		// lostDirectory is deleted before the start.
@@ -81,10 +81,10 @@ func TestReleasedVMFilesRestoreTheirVMs(t *testing.T) {
 		"0e3c786": {release: "0e3c786", expectedSequences: map[int]fabric.Sequence{fixtureManaged: 7, fixtureGuest: 7}},
 		"d932909": {
 			release: "d932909", absentIndexes: []int{fixtureConfiguredDetached, fixtureConfiguredMarked, fixtureDeleted},
-			expectedSequences: map[int]fabric.Sequence{fixtureConfigured: recordedStay, fixtureManaged: 7, fixtureGuest: 7},
+			expectedSequences: map[int]fabric.Sequence{fixtureConfigured: recordedLocationEpoch, fixtureManaged: 7, fixtureGuest: 7},
 		},
 		"d932909 after a reboot": {
-			release: "d932909", lostDirectory: "rack1.sock.vms", expectedSequences: map[int]fabric.Sequence{fixtureConfigured: recordedStay},
+			release: "d932909", lostDirectory: "rack1.sock.vms", expectedSequences: map[int]fabric.Sequence{fixtureConfigured: recordedLocationEpoch},
 			absentIndexes: []int{
 				fixtureConfiguredDetached, fixtureConfiguredMarked, fixtureManaged, fixtureUnmanaged, fixtureInactive, fixtureGuest, fixturePrepared, fixtureDeleted,
 			},

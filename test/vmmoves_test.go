@@ -99,7 +99,7 @@ func TestVMsLeaveRackWithFullDisk(t *testing.T) {
 	nodes.waitForLocation(getGuestMAC(2), fabric.NoRack)
 }
 
-func TestRestartContinuesTheStaysOfConfiguredVMs(t *testing.T) {
+func TestRestartContinuesTheLocationEpochsOfConfiguredVMs(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()

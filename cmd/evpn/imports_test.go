@@ -38,7 +38,7 @@ var layers = [][]string{
 var protocolPackages = []string{
 	"codec/bgp", "codec/wire", "codec/packet", "codec/portpolicy",
 	"link/mtu", "link/bfd", "link/steering", "link/clock", "link/session", "link/peering", "link/linkstate",
-	"replication/table", "replication/readiness", "replication/replica", "replication/durability",
+	"replication/table", "replication/recovery", "replication/replica", "replication/durability",
 	"interop/rib", "interop/gateway",
 	"reflector", "edge", "rack",
 	"edge/device", "edge/links", "edge/paths", "edge/tenants", "edge/forwarding", "edge/feeds", "edge/learning",

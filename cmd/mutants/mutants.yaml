@@ -59,7 +59,7 @@
 - name: claim-increments-the-known-number
   file: internal/edge/learning/learn.go
   old: "sequence, revision := record.GetSuccessor(claimedAt)"
-  new: "sequence, revision := record.Sequence+1, fabric.Timestamp(0)"
+  new: "sequence, revision := record.Sequence+1, fabric.Timestamp(0); _ = claimedAt"
   violation: stale_overrides
 - name: late-announcement-takes-the-known-number
   file: internal/edge/learning/learn.go
@@ -72,9 +72,9 @@
   new: "claim.IP = 0"
   violation: final_mismatches
 - name: aging-withdraws-at-half-the-timeout
-  file: internal/edge/learning/silence.go
-  old: "remaining := learner.Config.AddressTimeout - p.Silence.Duration"
-  new: "remaining := learner.Config.AddressTimeout/2 - p.Silence.Duration"
+  file: internal/edge/learning/idle_query.go
+  old: "remaining := learner.Config.AddressTimeout - p.IdleQuery.Duration"
+  new: "remaining := learner.Config.AddressTimeout/2 - p.IdleQuery.Duration"
   focus: aging
   violation: lost_addresses
 - name: aging-never-withdraws
@@ -175,37 +175,37 @@
 
 # Replication, markers, the floor and the lease. The explorer must find a counterexample in the test explore.
 - name: round-awaits-no-reflector
-  file: internal/replication/readiness/round.go
+  file: internal/replication/recovery/round.go
   old: "return !asked.marker.hasEffect"
   new: "return false"
   explore: TestSmall/forwarded-markers
 - name: round-awaits-no-switch
-  file: internal/replication/readiness/round.go
+  file: internal/replication/recovery/round.go
   old: "return !s.isSkipped && !t.isFlushed(s, r)"
   new: "return false"
   explore: TestSmall/only-reflector
 - name: marker-is-not-forwarded
-  file: internal/replication/readiness/tracker.go
+  file: internal/replication/recovery/tracker.go
   old: "if len(received.Asked) == 0 {"
   new: "if true {"
   explore: TestSmall/forwarded-markers
 - name: marker-overtakes-the-offers
-  file: internal/replication/readiness/source.go
+  file: internal/replication/recovery/source.go
   old: "!s.channel.IsReconciledUpTo(sent.generation)"
   new: "false"
   explore: TestSmall/only-reflector
 - name: round-survives-a-lost-session
-  file: internal/replication/readiness/round.go
+  file: internal/replication/recovery/round.go
   old: " && left.session == right.session"
   new: ""
   explore: TestAfterSetup/interrupted-round
 - name: round-survives-the-skip-of-a-switch
-  file: internal/replication/readiness/round.go
+  file: internal/replication/recovery/round.go
   old: "r.skipCount != t.skipCount || "
   new: ""
   explore: TestAfterSetup/switch-skipped-in-turn
 - name: direct-marker-covers-a-reflector
-  file: internal/replication/readiness/source.go
+  file: internal/replication/recovery/source.go
   old: "sent.sentAt); !s.isReflector {"
   new: "sent.sentAt); true {"
   explore: TestAfterSetup/returning-reflector
@@ -255,9 +255,9 @@
   new: "!isBulk"
   explore: TestSmall/overflow
 - name: stream-behind-the-floor-is-trusted
-  file: internal/replication/replica/floor.go
-  old: "isSuspect := l.floor < floor && isOldAddress(record, floor)"
-  new: "isSuspect := false"
+  file: internal/replication/replica/watermark.go
+  old: "isUnverified := l.watermark < watermark && isOldAddress(record, watermark)"
+  new: "isUnverified := false"
   explore: TestLarge/slow-stream
 - name: disk-behind-the-floor-is-kept
   file: internal/replication/replica/server_retention.go
@@ -266,7 +266,7 @@
   explore: TestSmall/collection
 - name: switch-behind-the-floor-supplies-records
   file: internal/replication/replica/client_copies.go
-  old: "source.suspectBelow, source.origin, source.isPartial = c.floor, imported.getOrigin(), true"
+  old: "source.unverifiedBelow, source.origin, source.isPartial = c.watermark, imported.getOrigin(), true"
   new: "source.isPartial = true"
   test: internal/edge TestTableThatIsBehindSuppliesItsOldRecordsOnlyAsSuspects
 - name: switch-behind-the-floor-does-not-sweep
@@ -275,27 +275,27 @@
   new: "true {"
   explore: TestSmall/collection
 - name: scope-awaits-no-reflector
-  file: internal/replication/readiness/scope.go
+  file: internal/replication/recovery/scope.go
   old: "if awaitsReflector || "
   new: "if "
   explore: TestScopedRounds/forwarded
 - name: scope-awaits-no-switch
-  file: internal/replication/readiness/scope.go
+  file: internal/replication/recovery/scope.go
   old: "return !s.isSkipped && s.offeredAt < flushAt"
   new: "return flushAt == 0"
   explore: TestScopedRounds/only-reflector
 - name: scope-ignores-a-switch-offer
-  file: internal/replication/readiness/scope.go
+  file: internal/replication/recovery/scope.go
   old: "slices.ContainsFunc(t.switches, hasOffer) || "
   new: ""
   explore: TestScopedRounds/only-reflector
 - name: scope-ignores-a-reflector-offer
-  file: internal/replication/readiness/scope.go
+  file: internal/replication/recovery/scope.go
   old: "return hasOffer(asked.source)"
   new: "return false"
   explore: TestScopedRounds/forwarded
 - name: scope-survives-a-skipped-reflector
-  file: internal/replication/readiness/tracker.go
+  file: internal/replication/recovery/tracker.go
   old: "if t.abandonScope(r) {"
   new: "if r == nil {"
   explore: TestScopedRounds/skipped
@@ -310,7 +310,7 @@
   new: ""
   explore: TestScopedRounds/forwarded
 - name: offers-outlive-their-session
-  file: internal/replication/readiness/tracker.go
+  file: internal/replication/recovery/tracker.go
   old: "false, false, nil, s.flushedAt, false"
   new: "false, false, nil, s.offeredAt, false"
   explore: TestScopedRounds/only-reflector
@@ -335,7 +335,7 @@
   new: ""
   explore: TestLease/renewal
 - name: tombstone-admits-a-stream-behind-the-floor
-  file: internal/replication/replica/floor.go
+  file: internal/replication/replica/watermark.go
   old: "(!isKnown || record.Supersedes(&current))"
   new: "!isKnown"
   explore: TestAfterSetup/repeated-deletion
@@ -347,24 +347,24 @@
   violation: lost_addresses
 - name: timeout-keeps-the-known-number
   file: internal/edge/learning/aging.go
-  old: "if stayEnd > max(fabric.Timestamp(record.Sequence), record.Revision) {"
+  old: "if locationEpochEnd > max(fabric.Timestamp(record.Sequence), record.Revision) {"
   new: "if false {"
   scenario: internal/lab/sim/testdata/earlier-location-after-timeout.yaml
   violation: stale_overrides
 - name: timeout-takes-the-present-time
-  file: internal/edge/learning/silence.go
-  old: "min(p.Silence.StayEnd, latest.Add(p.RequestedAt.Sub(passedAt)-p.Silence.Duration))"
+  file: internal/edge/learning/idle_query.go
+  old: "min(p.IdleQuery.LocationEpochEnd, latest.Add(p.RequestedAt.Sub(passedAt)-p.IdleQuery.Duration))"
   new: "latest.Add(now.Sub(passedAt))"
   focus: aging
   violation: lost_addresses
 - name: stay-of-a-guest-lasts-until-its-detach
-  file: internal/rack/silence.go
-  old: "if stay.lastsUntilDeletion {"
+  file: internal/rack/idle_time.go
+  old: "if locationEpoch.lastsUntilDeletion {"
   new: "if true {"
   test: internal/rack TestStayOfGuestEndsBeforeItsLastFrame
 - name: returned-rack-loses-a-hosted-vm
-  file: internal/edge/learning/silence.go
-  old: "t.hasExpired && !p.Silence.IsAbsent"
+  file: internal/edge/learning/idle_query.go
+  old: "t.hasExpired && !p.IdleQuery.IsAbsent"
   new: "false"
   test: internal/edge TestReturnedRackDeniesAbsentVMAtOnce
 - name: removal-withdraws-a-rack-that-has-not-expired
@@ -405,8 +405,8 @@
   explore: TestAfterSetup/offer-before-restart
 - name: floor-reaches-the-verified-time
   file: internal/replication/replica/server_retention.go
-  old: "maxFloor := storedByAll - 1"
-  new: "maxFloor := storedByAll"
+  old: "maxWatermark := storedByAll - 1"
+  new: "maxWatermark := storedByAll"
   test: internal/replication/replica TestAbsentReflectorStopsTheFloorBelowTheVerifiedTime
 
 # Collection: the evidence on which an old record is removed.
@@ -432,7 +432,7 @@
   test: internal/edge TestSuspectsStateTheArrivalOfALateClaim
 - name: unverified-table-proves-withdrawal
   file: internal/replication/replica/evidence.go
-  old: "if h.verifiedAt > floor {"
+  old: "if h.verifiedAt > watermark {"
   new: "if true {"
   test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: earlier-claim-replaces-a-suspect
@@ -452,7 +452,7 @@
   test: internal/replication/replica TestEachPossibleLossOfADiskLeavesAGap
 - name: own-history-disproves-own-suspects
   file: internal/replication/replica/server_retention.go
-  old: " && !s.suspects.hasOwnRecords {"
+  old: " && !s.unverifiedRecords.hasOwnRecords {"
   new: " {"
   test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: lone-disk-counts-from-its-verified-time
@@ -461,7 +461,7 @@
   new: "if false {"
   test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: unflushed-switch-is-denied
-  file: internal/replication/replica/server_suspects.go
+  file: internal/replication/replica/server_unverified.go
   old: "case !p.AcceptsCopies(key.VNI):"
   new: "case true:"
   test: internal/replication/replica TestVerdictOnTheSuspectsOfASwitch
@@ -471,12 +471,12 @@
   new: ""
   test: internal/edge TestTableThatFallsBehindIsOfferedAgain
 - name: every-rack-is-retired
-  file: internal/replication/replica/server_suspects.go
+  file: internal/replication/replica/server_unverified.go
   old: "s.host.IsRackRetired(record.getRack())"
   new: "true"
   test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: rack-denies-a-backup
-  file: internal/replication/replica/server_suspects.go
+  file: internal/replication/replica/server_unverified.go
   old: " && !known.origin.IsBackup"
   new: ""
   test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
@@ -486,7 +486,7 @@
   new: "return true }"
   test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
 - name: rack-denies-before-it-is-asked
-  file: internal/replication/replica/server_suspects.go
+  file: internal/replication/replica/server_unverified.go
   old: "rack.answeredAt >= known.askedAt.Add(denialTime)"
   new: "rack.answeredAt != 0"
   test: internal/replication/replica TestRackThatHasLongHadALinkGetsTimeToAnswer
@@ -496,23 +496,23 @@
   new: "isFlushed"
   test: internal/replication/replica TestVerdictOnTheSuspectsOfASwitch
 - name: rack-denies-a-later-record
-  file: internal/replication/replica/server_suspects.go
+  file: internal/replication/replica/server_unverified.go
   old: "s.host.ReadClock(rack.answeredAt) >= max("
   new: "s.host.ReadClock(rack.answeredAt) >= min(0, "
   test: internal/replication/replica TestVerdictOnTheSuspectsOfASwitch
 - name: verdict-precedes-the-flush
-  file: internal/replication/replica/server_suspects.go
+  file: internal/replication/replica/server_unverified.go
   old: "isFlushed := s.Tracker.HasFlushedSources()"
   new: "isFlushed := true"
   test: internal/replication/replica TestNoVerdictByTimeBeforeEverySourceIsFlushed
 - name: stale-suspect-waits-for-no-switch
-  file: internal/replication/replica/server_suspects.go
+  file: internal/replication/replica/server_unverified.go
   old: "case known.mayBeStale && "
   new: "case false && "
   test: internal/replication/replica TestSuspectFromBeforeAPossibleCollectionWaitsForEverySwitch
 - name: stale-copy-is-trusted
-  file: internal/replication/replica/server_suspects.go
-  old: "p.floor == 0 ||"
+  file: internal/replication/replica/server_unverified.go
+  old: "p.watermark == 0 ||"
   new: "true ||"
   test: internal/lab/sim TestCollectedAddressDoesNotReturnThroughEmptyReflectors
 - name: denial-removes-a-later-claim
@@ -531,12 +531,12 @@
   new: "; false && "
   test: internal/edge TestUnprovenRecordIsRefusedOnlyByATableThatHasHadIt
 - name: denial-leaves-no-tombstone
-  file: internal/replication/replica/server_suspects.go
+  file: internal/replication/replica/server_unverified.go
   old: " || len(known.holders) > 0)"
   new: ")"
   test: internal/replication/replica TestRecordThatARackHasDeniedDoesNotReturnFromACurrentTable
 - name: denial-waits-for-no-switch
-  file: internal/replication/replica/server_suspects.go
+  file: internal/replication/replica/server_unverified.go
   old: "len(s.denied) == 0 || !s.hasMeshHeardSwitches()"
   new: "len(s.denied) == 0"
   test: internal/replication/replica TestHolderLearnsOfARacksDenialOnceEverySwitchIsHeard

@@ -93,7 +93,7 @@ func (agent *Agent) takeSnapshot(name admin.VMName) vmSnapshot {
 	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: agent.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs, FurtherIPs: status.FurtherIPs}
 	// The counters change with each frame, and begin anew with each process.
 	snapshot.saved.Drops = nil
-	snapshot.saved.GuestTargets, snapshot.saved.StayTimes = status.ProbeTargets, status.StayTimes
+	snapshot.saved.GuestTargets, snapshot.saved.LocationEpochTimes = status.ProbeTargets, status.LocationEpochTimes
 	snapshot.saved.HasExpiredDeparture, snapshot.saved.IsConfigured = status.HasExpiredDeparture, snapshot.isConfigured && snapshot.detached == nil
 	if attached := snapshot.attached; attached != nil {
 		snapshot.saved.IsConfigured = attached.origin.IsConfigured
@@ -142,7 +142,7 @@ func (agent *Agent) DetachVM(_ context.Context, request admin.DetachRequest) (ad
 		return admin.VM{}, err
 	}
 	if request.IsMigration {
-		return snapshot.saved.getNextStay(), agent.leaveRack(&snapshot, nil, false)
+		return snapshot.saved.getNextLocationEpoch(), agent.leaveRack(&snapshot, nil, false)
 	}
 	vm, detached := snapshot.saved.VM, &detachment{Last: snapshot.saved}
 	// An attach of the response would reserve a learned MAC.

@@ -234,7 +234,7 @@ func TestEntryOfVMsIsImportedWhenItAppears(t *testing.T) {
 		machine.configureVMs(staying, leaving)
 		machine.restartProcess()
 		first := machine.expectState(staying, node.VMPending)
-		// A crash right after the start keeps the stay.
+		// A crash right after the start keeps the location epoch.
 		machine.killProcess()
 		time.Sleep(time.Second)
 		machine.restartProcess()
@@ -250,7 +250,7 @@ func TestEntryOfVMsIsImportedWhenItAppears(t *testing.T) {
 		restartWith(staying, leaving)
 		machine.expectState(leaving, node.VMPending)
 		if sequence := machine.expectState(staying, node.VMPending).Sequence; sequence <= first.Sequence {
-			t.Errorf("the sequence number of the new stay is %d, expected one above %d", sequence, first.Sequence)
+			t.Errorf("the sequence number of the new location epoch is %d, expected one above %d", sequence, first.Sequence)
 		}
 	})
 }

@@ -152,7 +152,7 @@ func (agent *Agent) addOrRepeat(ctx context.Context, request *attachRequest) (re
 	case !request.IsMigration:
 		err = agent.checkAdmission(ctx, request)
 	case previous.state == node.VMInactive && request.Sequence != 0 && request.Sequence < previous.saved.Sequence:
-		err = agent.checkLaterStay(ctx, request)
+		err = agent.checkLaterLocationEpoch(ctx, request)
 	}
 	if err != nil {
 		return nil, err
@@ -255,9 +255,9 @@ func (agent *Agent) checkAdmission(ctx context.Context, request *attachRequest) 
 	return err
 }
 
-// checkLaterStay precedes the activation of a port that was prepared under a higher number than request has. The source
+// checkLaterLocationEpoch precedes the activation of a port that was prepared under a higher number than request has. The source
 // cannot know that number, so only the table distinguishes its request from a late repetition of an earlier migration.
-func (agent *Agent) checkLaterStay(ctx context.Context, request *attachRequest) error {
+func (agent *Agent) checkLaterLocationEpoch(ctx context.Context, request *attachRequest) error {
 	if err := agent.checkAdmission(ctx, request); err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 	name, arrival := added.origin.GetName(), newArrival(&added.origin.VM)
 	arrival.State, arrival.IsRestored, arrival.AbortedOffer, arrival.Revision = added.origin.State, added.isRestored, added.abortedOffer, added.origin.Revision
 	arrival.HasExpiredDeparture = added.origin.HasExpiredDeparture
-	arrival.IsConfigured, arrival.StayTimes = added.origin.IsConfigured, added.origin.StayTimes
+	arrival.IsConfigured, arrival.LocationEpochTimes = added.origin.IsConfigured, added.origin.LocationEpochTimes
 	if hasDevice(&added.origin.VM) {
 		arrival.Port, arrival.GuestIPs, arrival.FurtherIPs = cmp.Or[rack.Port](added.device, missingPort{}), added.origin.GuestIPs, added.origin.FurtherIPs
 		arrival.ProbeTargets = added.origin.GuestTargets
@@ -301,7 +301,7 @@ func (agent *Agent) watchVMs(ctx context.Context) {
 // endDeletions runs on the loop, or after it. It forgets the deletions that the rack no longer needs.
 func (agent *Agent) endDeletions(now fabric.Instant) {
 	for name, detached := range agent.detachments {
-		if !detached.SilentSince.IsZero() && !agent.host.HasSilence(now, name.Rack, name.GetKey()) {
+		if !detached.SilentSince.IsZero() && !agent.host.HasIdleTime(now, name.Rack, name.GetKey()) {
 			agent.setDetachment(detachment{Last: detached.Last})
 			agent.markChanged(name)
 		}

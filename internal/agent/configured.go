@@ -11,7 +11,7 @@ import (
 )
 
 // An entry of vms is imported when the store has no record of it. Its record then remains for as long as the entry does, so a
-// VM that has left stays away. A stay that the configuration has begun ends at a start without its entry.
+// VM that has left stays away. A location epoch that the configuration has begun ends at a start without its entry.
 
 func listConfiguredVMs(settings config.RackHost) map[admin.VMName]config.VM {
 	names := map[admin.VMName]config.VM{}
@@ -23,7 +23,7 @@ func listConfiguredVMs(settings config.RackHost) map[admin.VMName]config.VM {
 	return names
 }
 
-// importConfiguredVMs precedes the loop. It stores the stay of each entry that records lacks, and returns their number.
+// importConfiguredVMs precedes the loop. It stores the location epoch of each entry that records lacks, and returns their number.
 func (agent *Agent) importConfiguredVMs(records map[string][]byte) int {
 	imported := map[string][]byte{}
 	for name := range agent.configured {

@@ -40,7 +40,7 @@ func Start(options Options) (*Agent, error) {
 		agent.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
 	})
 	if agent.restoreVMs(records); agent.importConfiguredVMs(records) > 0 {
-		// A stay that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.
+		// A location epoch that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.
 		_ = store.Flush(context.Background())
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -116,7 +116,7 @@ func (agent *Agent) BeginMigration(ctx context.Context, request admin.DepartureR
 	if err := cmp.Or(checkCaller(ctx, &snapshot.saved.VM), agent.checkLocation(&snapshot.saved)); err != nil {
 		return admin.VM{}, err
 	}
-	offer := snapshot.saved.getNextStay()
+	offer := snapshot.saved.getNextLocationEpoch()
 	offer.Rack = request.TargetRack
 	if err := agent.leaveRack(&snapshot, &offer, request.ShouldCloseDevice); err != nil {
 		return admin.VM{}, err
@@ -125,9 +125,9 @@ func (agent *Agent) BeginMigration(ctx context.Context, request admin.DepartureR
 	return offer, nil
 }
 
-// getNextStay returns the attach request that continues the VM of saved in another rack, but for that rack's ID.
+// getNextLocationEpoch returns the attach request that continues the VM of saved in another rack, but for that rack's ID.
 // A port that was never activated has used up no sequence number.
-func (saved *savedVM) getNextStay() admin.VM {
+func (saved *savedVM) getNextLocationEpoch() admin.VM {
 	next := saved.VM
 	if next.IsMigration, next.IsInactive = true, saved.State == node.VMInactive; !next.IsInactive && next.Sequence != 0 {
 		next.Sequence = min(next.Sequence+1, fabric.MaxSequence)

@@ -19,7 +19,7 @@ type savedVM struct {
 	admin.VMStatus
 	// Revision is rack.VMStatus.Revision.
 	Revision fabric.Timestamp `json:"revision,omitempty"`
-	rack.StayTimes
+	rack.LocationEpochTimes
 	// FurtherIPs and GuestIPs are those of rack.VMStatus.
 	FurtherIPs map[fabric.MAC]fabric.IPv4 `json:"further_ips,omitempty"`
 	GuestIPs   []fabric.IPv4              `json:"guest_ips,omitempty"`
@@ -30,7 +30,7 @@ type savedVM struct {
 	// Identity is zero without a device, and in an imported file of 0.2.
 	Identity            tap.Identity `json:"identity,omitzero"`
 	WasAttachedInactive bool         `json:"attached_inactive,omitempty"`
-	// IsConfigured means that the configuration has begun this stay, which ends if that no longer has the VM.
+	// IsConfigured means that the configuration has begun this location epoch, which ends if that no longer has the VM.
 	IsConfigured bool `json:"configured,omitempty"`
 	// TargetRack is the destination of a prepared migration.
 	TargetRack fabric.RackID `json:"to_rack,omitempty"`

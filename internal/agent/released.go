@@ -21,9 +21,9 @@ import (
 // Releases 0.2 and 0.3 keep one file per VM in ADMIN_SOCKET.vms. 0.3 adds the versions of the unchanged configured VMs, an empty
 // marker for one that has left on a full disk, and copies of the configured VMs' files in FILE.vms. A new store imports them.
 const (
-	releasedFileSuffix   = ".json"
-	releasedMarkerSuffix = ".detached"
-	releasedStaysName    = "configured.stays"
+	releasedFileSuffix         = ".json"
+	releasedMarkerSuffix       = ".detached"
+	releasedLocationEpochsName = "configured.stays"
 	// importedSuffix is appended to the name of each such file once the store is durable.
 	importedSuffix = ".imported"
 )
@@ -47,7 +47,7 @@ func listReleasedNames(directory string) (names []string, _ error) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); name == releasedStaysName || strings.HasSuffix(name, releasedFileSuffix) || strings.HasSuffix(name, releasedMarkerSuffix) {
+		if name := entry.Name(); name == releasedLocationEpochsName || strings.HasSuffix(name, releasedFileSuffix) || strings.HasSuffix(name, releasedMarkerSuffix) {
 			names = append(names, name)
 		}
 	}
@@ -67,15 +67,15 @@ func (files releasedFiles) readRecords(logger *slog.Logger) (map[string][]byte, 
 	logError := func(name string, err error) {
 		logger.Error("cannot import a VM file; attach its VMs again", "file", filepath.Join(files.originals, name), "error", err)
 	}
-	// A marker replaces a stay, and a file replaces both.
+	// A marker replaces a location epoch, and a file replaces both.
 	imported := map[admin.VMName]vmRecord{}
-	stays, _, err := readReleasedFile[[]savedVM](files, releasedStaysName)
+	locationEpochs, _, err := readReleasedFile[[]savedVM](files, releasedLocationEpochsName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logError(releasedStaysName, err)
+		logError(releasedLocationEpochsName, err)
 	}
-	for _, stay := range stays {
-		stay.State, stay.IsConfigured = node.VMPending, true
-		imported[stay.GetName()] = &stay
+	for _, locationEpoch := range locationEpochs {
+		locationEpoch.State, locationEpoch.IsConfigured = node.VMPending, true
+		imported[locationEpoch.GetName()] = &locationEpoch
 	}
 	for _, fileName := range names {
 		key, isMarker := strings.CutSuffix(fileName, releasedMarkerSuffix)
@@ -122,7 +122,7 @@ func convertReleasedFile(file *decodedRecord, info fs.FileInfo) (admin.VMName, v
 		saved.State, saved.Failure = node.VMSuperseded, cmp.Or(saved.Cause, "the device has failed")
 	}
 	if !saved.IsManaged && saved.Revision == 0 {
-		// 0.2 has not saved the start of the stay, but has written the file then.
+		// 0.2 has not saved the start of the location epoch, but has written the file then.
 		saved.Revision = fabric.Timestamp(info.ModTime().UnixNano())
 	}
 	if hasDevice(&saved.VM) && saved.Identity == (tap.Identity{}) {

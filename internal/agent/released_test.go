@@ -15,11 +15,11 @@ import (
 
 func TestReleasedFilesAreConverted(t *testing.T) {
 	const (
-		name     = `"rack": 1, "vni": 100, "mac": "02:00:00:00:00:01"`
-		file     = testKey + releasedFileSuffix
-		marker   = testKey + releasedMarkerSuffix
-		stays    = `[{` + name + `, "revision": 3}]`
-		revision = `{` + name + `, "revision": 5}`
+		name           = `"rack": 1, "vni": 100, "mac": "02:00:00:00:00:01"`
+		file           = testKey + releasedFileSuffix
+		marker         = testKey + releasedMarkerSuffix
+		locationEpochs = `[{` + name + `, "revision": 3}]`
+		revision       = `{` + name + `, "revision": 5}`
 	)
 	writtenAt := time.Unix(1_700_000_000, 0)
 	hasRevision := func(expected fabric.Timestamp) func(decodedRecord) bool {
@@ -31,16 +31,16 @@ func TestReleasedFilesAreConverted(t *testing.T) {
 		originals, copies contents
 		isExpected        func(decodedRecord) bool
 	}{
-		"unmanaged stay of 0.2":       {contents{file: `{` + name + `}`}, nil, hasRevision(fabric.Timestamp(writtenAt.UnixNano()))},
-		"managed stay of 0.2":         {contents{file: `{` + name + `, "managed": true}`}, nil, hasRevision(0)},
-		"file before its truncation":  {contents{file: revision + "  \x00\"}]}"}, nil, hasRevision(5)},
-		"file before marker and stay": {contents{file: revision, marker: "", releasedStaysName: stays}, nil, hasRevision(5)},
-		"marker before stay":          {contents{marker: "", releasedStaysName: stays}, nil, hasLeft},
-		"placeholder":                 {contents{file: `{` + name + `, "ip": "255.255.255.255", "inactive": true}`}, nil, hasLeft},
-		"copy of a damaged file":      {contents{file: ""}, contents{file: revision}, hasRevision(5)},
-		"copy of damaged stays":       {contents{releasedStaysName: ""}, contents{releasedStaysName: stays}, hasRevision(3)},
-		"copy after a reboot":         {nil, contents{marker: "", releasedStaysName: stays}, hasLeft},
-		"no copy of a deleted file":   {contents{releasedStaysName: stays}, contents{file: revision}, hasRevision(3)},
+		"unmanaged location epoch of 0.2": {contents{file: `{` + name + `}`}, nil, hasRevision(fabric.Timestamp(writtenAt.UnixNano()))},
+		"managed location epoch of 0.2":   {contents{file: `{` + name + `, "managed": true}`}, nil, hasRevision(0)},
+		"file before its truncation":      {contents{file: revision + "  \x00\"}]}"}, nil, hasRevision(5)},
+		"file before marker and stay":     {contents{file: revision, marker: "", releasedLocationEpochsName: locationEpochs}, nil, hasRevision(5)},
+		"marker before stay":              {contents{marker: "", releasedLocationEpochsName: locationEpochs}, nil, hasLeft},
+		"placeholder":                     {contents{file: `{` + name + `, "ip": "255.255.255.255", "inactive": true}`}, nil, hasLeft},
+		"copy of a damaged file":          {contents{file: ""}, contents{file: revision}, hasRevision(5)},
+		"copy of damaged stays":           {contents{releasedLocationEpochsName: ""}, contents{releasedLocationEpochsName: locationEpochs}, hasRevision(3)},
+		"copy after a reboot":             {nil, contents{marker: "", releasedLocationEpochsName: locationEpochs}, hasLeft},
+		"no copy of a deleted file":       {contents{releasedLocationEpochsName: locationEpochs}, contents{file: revision}, hasRevision(3)},
 		"failed VM of 0.2": {contents{file: `{` + name + `, "state": "failed"}`}, nil, func(record decodedRecord) bool {
 			return record.State == node.VMSuperseded && record.Failure != ""
 		}},

@@ -20,7 +20,7 @@ func (agent *Agent) restoreVMs(records map[string][]byte) {
 	restoreAndLog := func(name admin.VMName, record *decodedRecord) {
 		err := agent.restoreVM(record)
 		if errors.Is(err, errNotConfigured) || errors.Is(err, rack.ErrUnknownRack) {
-			// A later return of the entry, or of the rack, must not continue this stay.
+			// A later return of the entry, or of the rack, must not continue this location epoch.
 			agent.putRecord(name, nil)
 			delete(records, formatRecordKey(name))
 		}
@@ -68,8 +68,8 @@ func (agent *Agent) restoreVM(record *decodedRecord) error {
 		portpolicy.Equal(&record.Policy, new(portpolicy.Policy)):
 		// The rack has the VM from its configuration, and announces it with the others.
 		name := record.GetName()
-		agent.host.RestoreStay(agent.getNow(), name.Rack, name.GetKey(), record.Sequence, record.Revision, record.StayTimes)
-		if status, _ := agent.host.GetVM(name.Rack, name.GetKey()); status.Revision != record.Revision || status.StayTimes != record.StayTimes {
+		agent.host.RestoreLocationEpoch(agent.getNow(), name.Rack, name.GetKey(), record.Sequence, record.Revision, record.LocationEpochTimes)
+		if status, _ := agent.host.GetVM(name.Rack, name.GetKey()); status.Revision != record.Revision || status.LocationEpochTimes != record.LocationEpochTimes {
 			agent.putCurrentRecord(name)
 		}
 		return nil
@@ -128,7 +128,7 @@ func (agent *Agent) restoreDetachment(detached *detachment) error {
 		return err
 	}
 	if !detached.SilentSince.IsZero() {
-		agent.host.RestoreSilence(agent.getNow(), name.Rack, name.GetKey(), time.Since(detached.SilentSince))
+		agent.host.RestoreIdleTime(agent.getNow(), name.Rack, name.GetKey(), time.Since(detached.SilentSince))
 	}
 	if detached.Offer != nil && time.Since(detached.OfferedAt) < maxRestoredOfferAge {
 		agent.scheduleExpiry(name, detached.Offer)
@@ -145,7 +145,7 @@ func (agent *Agent) restoreDeletion(deleted *savedVM) error {
 		return nil
 	}
 	name, arrival, now := deleted.GetName(), newArrival(&deleted.VM), agent.getNow()
-	arrival.IsRestored, arrival.Revision, arrival.StayTimes = true, deleted.Revision, deleted.StayTimes
+	arrival.IsRestored, arrival.Revision, arrival.LocationEpochTimes = true, deleted.Revision, deleted.LocationEpochTimes
 	// Only a configured VM is there.
 	_, _ = agent.host.RemoveVM(name.Rack, name.GetKey())
 	if err := agent.host.AddVM(now, name.Rack, arrival); err != nil {

@@ -170,7 +170,7 @@ func (agent *Agent) saveActivation(name admin.VMName) error {
 			// If the process ends before the rack has renewed the claim, a repeated call must still do that.
 			saved.TargetRack, saved.HasExpiredDeparture = fabric.NoRack, true
 		case snapshot.state.IsActive() && saved.IsManaged && !hasDevice(&saved.VM):
-			saved.ConfirmedAt = agent.host.GetStayRevision(now, saved.Rack, saved.Sequence)
+			saved.ConfirmedAt = agent.host.GetLocationEpochRevision(now, saved.Rack, saved.Sequence)
 		default:
 			return false
 		}
@@ -178,13 +178,13 @@ func (agent *Agent) saveActivation(name admin.VMName) error {
 	})
 }
 
-// markActive runs on the loop. It makes saved the record of a stay that begins now.
+// markActive runs on the loop. It makes saved the record of a location epoch that begins now.
 func (agent *Agent) markActive(now fabric.Instant, saved *savedVM) {
 	wallClock := agent.host.GetDefaultSequence(now)
-	saved.StayTimes = rack.StayTimes{}
+	saved.LocationEpochTimes = rack.LocationEpochTimes{}
 	if saved.State, saved.IsInactive, saved.Deletion = node.VMPending, false, nil; saved.IsManaged {
 		saved.Sequence = cmp.Or(saved.Sequence, wallClock)
-		saved.Revision = agent.host.GetStayRevision(now, saved.Rack, saved.Sequence)
+		saved.Revision = agent.host.GetLocationEpochRevision(now, saved.Rack, saved.Sequence)
 	} else {
 		saved.Revision = fabric.Timestamp(wallClock)
 	}

@@ -28,7 +28,7 @@ func TestLearningContinuesWithoutAcknowledgements(t *testing.T) {
 	for first := 0; first < addressCount; first += groupSize {
 		announce(first, groupSize)
 	}
-	// The rack has no verdict, and repeats every announcement.
+	// The rack has no ack, and repeats every announcement.
 	announce(0, addressCount)
 	announce(addressCount, groupSize)
 	f.RunFor(time.Second)

@@ -10,7 +10,7 @@ import (
 )
 
 // No absent node holds a timeout, because its number covers the claims that such a node may have.
-func TestTimeoutCoversTheStayWhileAReflectorIsAbsent(t *testing.T) {
+func TestTimeoutCoversTheLocationEpochWhileAReflectorIsAbsent(t *testing.T) {
 	const timeout = time.Second
 	for name, age := range map[string]time.Duration{"undated": 0, "dated": time.Minute, "dated in the future": -time.Hour} {
 		status := newServingStatus(reflectorPeer)
@@ -19,8 +19,8 @@ func TestTimeoutCoversTheStayWhileAReflectorIsAbsent(t *testing.T) {
 		f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}}, &wire.Attachments{Records: []fabric.Attachment{sibling}}, status)
 		expected := localAddress.Sequence
 		if f.edge.device.Config.AddressTimeout = timeout; age != 0 {
-			f.stayEnd = f.GetFabricTime().Add(-age)
-			expected = fabric.Sequence(f.stayEnd)
+			f.locationEpochEnd = f.GetFabricTime().Add(-age)
+			expected = fabric.Sequence(f.locationEpochEnd)
 		}
 		f.RunFor(5 * timeout)
 		tombstone, isSent := f.findTimeout()

@@ -139,9 +139,9 @@ func newBenchmarkSwitch(network node.Network, local, peer fabric.Endpoint) *Swit
 	// The link comes up, and its delay is measured. No reflector serves the switch, which does not change the link's state.
 	l := s.links.List()[0]
 	s.device.Network = discardNetwork{}
-	s.links.Signal(now, bfd.Allowance{})
+	s.links.Signal(now, bfd.GracePeriod{})
 	s.links.ReceiveBFD(now, l, &bfd.Packet{State: bfd.Init, DetectMultiplier: bfd.DetectMultiplier})
-	s.links.Signal(now, bfd.Allowance{})
+	s.links.Signal(now, bfd.GracePeriod{})
 	s.links.ReceiveControl(now, l, &packet.Packet{Kind: packet.KindPathReply, RequestedAt: now})
 	s.device.Network = network
 	return s

@@ -186,8 +186,8 @@ func TestDuplicateIPIsReclaimedOnce(t *testing.T) {
 		}
 	}
 	f.reflector.Send(newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 2))
-	if f.runGuest(2*learning.ClaimLifetime, true, true); len(f.reflector.Bindings) != 1 || f.edge.prober.CountBindingTasks() != 0 {
-		t.Errorf("advertised %+v with %d tasks left, expected one reclaim", f.reflector.Bindings, f.edge.prober.CountBindingTasks())
+	if f.runGuest(2*learning.ClaimLifetime, true, true); len(f.reflector.Bindings) != 1 || f.edge.neighborCache.CountBindingTasks() != 0 {
+		t.Errorf("advertised %+v with %d tasks left, expected one reclaim", f.reflector.Bindings, f.edge.neighborCache.CountBindingTasks())
 	}
 }
 
@@ -198,7 +198,7 @@ func TestIPv4OnlyVMsBuildNoIndex(t *testing.T) {
 			t.Errorf("the announcement of %v was flooded", mac)
 		}
 	}
-	if tenant := f.edge.tenants.Find(testVNI); tenant.HasOwnerIndex() || tenant.Bindings != nil || f.edge.prober.CountBindingTasks() != 0 {
+	if tenant := f.edge.tenants.Find(testVNI); tenant.HasOwnerIndex() || tenant.Bindings != nil || f.edge.neighborCache.CountBindingTasks() != 0 {
 		t.Error("announcements allocated an index or a binding")
 	}
 }

@@ -44,7 +44,7 @@ func TestFirstEchoWaitsForTheMostDistantSite(t *testing.T) {
 		f.edge.paths.ApplyAttachment(f.Now, &fabric.Attachment{Rack: otherRack, Switch: stranger.RouterID, Sequence: 1, Endpoint: stranger.Address, State: fabric.LinkUp})
 		f.edge.paths.RequestEcho(f.Now, f.edge.paths.FindRemote(stranger.RouterID), 0)
 		for startedAt := f.Now; f.Now.Sub(startedAt) <= waitTime; f.Now = f.Now.Add(time.Millisecond) {
-			f.edge.paths.AdvanceEchoes(f.Now, bfd.Allowance{})
+			f.edge.paths.AdvanceEchoes(f.Now, bfd.GracePeriod{})
 		}
 		if actual := f.edge.device.Counters.TunnelFailures; actual != expectedFailureCount {
 			t.Errorf("with a reported round trip of %v, %d tunnels failed within %v, expected %d", farthest, actual, waitTime, expectedFailureCount)

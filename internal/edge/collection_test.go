@@ -13,12 +13,12 @@ import (
 	"bilvane.example/evpn/internal/link/bfd"
 )
 
-func TestStreamBehindTheFloorDoesNotRestoreCollectedAddress(t *testing.T) {
+func TestStreamBehindTheWatermarkDoesNotRestoreCollectedAddress(t *testing.T) {
 	f := newConvergedFixture(t)
 	withdrawnAt, tombstone := f.edge.device.Clock.Read(f.Now), remoteAddress
 	tombstone.Withdraw(withdrawnAt, false)
-	floor := withdrawnAt.Add(time.Minute)
-	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}}, &wire.Progress{VerifiedAt: floor}, &wire.Progress{VerifiedAt: floor, Floor: floor})
+	watermark := withdrawnAt.Add(time.Minute)
+	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}}, &wire.Progress{VerifiedAt: watermark}, &wire.Progress{VerifiedAt: watermark, Watermark: watermark})
 	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown {
 		t.Fatal("the tombstone was not collected")
 	}
@@ -36,10 +36,10 @@ func TestStreamBehindTheFloorDoesNotRestoreCollectedAddress(t *testing.T) {
 // No absence removes a record, whatever the reflector has verified and however long the switch waits.
 func TestSweepRemovesOnlyWhatAReflectorDenies(t *testing.T) {
 	f := newConvergedFixture(t)
-	suspects := f.serveBehindFloor(localAddress)
+	unverifiedRecords := f.serveBehindWatermark(localAddress)
 	f.RunFor(time.Minute)
-	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); !isKnown || len(*suspects) < 2 || slices.ContainsFunc(*suspects, func(record fabric.Address) bool { return record != remoteAddress }) {
-		t.Errorf("the address is known: %t, and the suspects are %+v; expected repeats of %+v", isKnown, *suspects, remoteAddress)
+	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); !isKnown || len(*unverifiedRecords) < 2 || slices.ContainsFunc(*unverifiedRecords, func(record fabric.Address) bool { return record != remoteAddress }) {
+		t.Errorf("the address is known: %t, and the suspects are %+v; expected repeats of %+v", isKnown, *unverifiedRecords, remoteAddress)
 	}
 	earlier := remoteAddress
 	earlier.Sequence--
@@ -53,7 +53,7 @@ func TestSweepRemovesOnlyWhatAReflectorDenies(t *testing.T) {
 }
 
 // The reflector that has accepted the record may have been alone then, and may have lost it since.
-func TestSuspectsStateTheArrivalOfALateClaim(t *testing.T) {
+func TestUnverifiedRecordsStateTheArrivalOfALateClaim(t *testing.T) {
 	f, late := newConvergedFixture(t), remoteAddress
 	late.MAC += 8
 	verifiedAt := f.edge.device.Clock.Read(f.Now)
@@ -65,11 +65,11 @@ func TestSuspectsStateTheArrivalOfALateClaim(t *testing.T) {
 		switch message := message.(type) {
 		case *wire.Subscribe:
 			f.reflector.Send(newAnswerEnd(testVNI))
-		case *wire.Suspects:
+		case *wire.UnverifiedRecords:
 			held = message.Held
 		}
 	}
-	f.send(&wire.Progress{VerifiedAt: verifiedAt.Add(time.Hour), Floor: verifiedAt.Add(time.Minute)})
+	f.send(&wire.Progress{VerifiedAt: verifiedAt.Add(time.Hour), Watermark: verifiedAt.Add(time.Minute)})
 	if f.RunFor(time.Second); held.Start < verifiedAt.Add(time.Second) || held.End != verifiedAt {
 		t.Errorf("the suspects were held during %v, expected a start after %d and the end %d", held, verifiedAt.Add(time.Second), verifiedAt)
 	}
@@ -87,26 +87,26 @@ func TestTableThatFallsBehindIsOfferedAgain(t *testing.T) {
 	if f.send(&wire.Readiness{IsComplete: true, CopyEpoch: 1}); isOffered {
 		t.Fatal("the switch has offered a confirmed table")
 	}
-	floor := f.edge.device.Clock.Read(f.Now)
-	if f.send(&wire.Progress{VerifiedAt: floor.Add(time.Minute), Floor: floor}); !isOffered {
+	watermark := f.edge.device.Clock.Read(f.Now)
+	if f.send(&wire.Progress{VerifiedAt: watermark.Add(time.Minute), Watermark: watermark}); !isOffered {
 		t.Error("the switch has not offered the table that is behind")
 	}
 }
 
-func TestTableThatIsBehindSuppliesItsOldRecordsOnlyAsSuspects(t *testing.T) {
-	f, copyCount, suspectCount := newConvergedFixture(t), 0, 0
-	floor := f.edge.device.Clock.Read(f.Now).Add(time.Minute)
+func TestTableThatIsBehindSuppliesItsOldRecordsOnlyAsUnverifiedRecords(t *testing.T) {
+	f, copyCount, unverifiedCount := newConvergedFixture(t), 0, 0
+	watermark := f.edge.device.Clock.Read(f.Now).Add(time.Minute)
 	f.reflector.OnMessage = func(message wire.Message) {
 		switch message := message.(type) {
 		case *wire.Addresses:
 			copyCount += len(message.Records)
-		case *wire.Suspects:
-			suspectCount += len(message.Addresses)
+		case *wire.UnverifiedRecords:
+			unverifiedCount += len(message.Addresses)
 		}
 	}
-	f.send(&wire.Progress{VerifiedAt: floor.Add(time.Minute), Floor: floor})
-	if f.send(&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: testVNI}}}); copyCount != 0 || suspectCount == 0 {
-		t.Errorf("the answer has %d copies and %d suspects, expected only suspects", copyCount, suspectCount)
+	f.send(&wire.Progress{VerifiedAt: watermark.Add(time.Minute), Watermark: watermark})
+	if f.send(&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: testVNI}}}); copyCount != 0 || unverifiedCount == 0 {
+		t.Errorf("the answer has %d copies and %d suspects, expected only suspects", copyCount, unverifiedCount)
 	}
 }
 
@@ -128,7 +128,7 @@ func TestInquiryIsDeniedOnlyByATableThatHasHadTheRecord(t *testing.T) {
 			isDenied = isDenied || isDenial
 		}
 		f.send(&wire.Gaps{Gaps: step.gaps}, &wire.Progress{VerifiedAt: f.edge.device.Clock.Read(f.Now)})
-		if f.send(&wire.Suspects{Records: wire.Records{Addresses: []fabric.Address{step.record}}}); isDenied != step.isDenied {
+		if f.send(&wire.UnverifiedRecords{Records: wire.Records{Addresses: []fabric.Address{step.record}}}); isDenied != step.isDenied {
 			t.Errorf("%s: the suspect is denied: %t, expected %t", name, isDenied, step.isDenied)
 		}
 	}
@@ -143,7 +143,7 @@ func TestUnprovenRecordIsRefusedOnlyByATableThatHasHadIt(t *testing.T) {
 	}{"no gap": {"", fabric.NoRack}, "in a gap": {fabric.Gaps("").Add(fabric.Span{End: math.MaxInt64}), unproven.Rack}} {
 		f, records := newConvergedFixture(t), []fabric.Address{unproven}
 		f.send(&wire.Gaps{Gaps: step.gaps}, &wire.Progress{VerifiedAt: f.edge.device.Clock.Read(f.Now)})
-		f.send(&wire.Suspects{Origin: wire.Origin{IsMerged: true}, Records: wire.Records{Addresses: records}}, &wire.Addresses{Records: records})
+		f.send(&wire.UnverifiedRecords{Origin: wire.Origin{IsMerged: true}, Records: wire.Records{Addresses: records}}, &wire.Addresses{Records: records})
 		if record, _ := f.edge.tenants.Find(testVNI).Get(unproven.MAC); record.Location() != step.expected {
 			t.Errorf("%s: the address is in rack %d, expected %d", name, record.Location(), step.expected)
 		}
@@ -153,27 +153,27 @@ func TestUnprovenRecordIsRefusedOnlyByATableThatHasHadIt(t *testing.T) {
 func TestInquiryProbesAVMOfTheOwnRack(t *testing.T) {
 	f := newConvergedFixture(t)
 	probeCount := f.edge.device.Counters.Probes
-	if f.send(&wire.Suspects{Records: wire.Records{Addresses: []fabric.Address{localAddress}}}); f.edge.device.Counters.Probes == probeCount {
+	if f.send(&wire.UnverifiedRecords{Records: wire.Records{Addresses: []fabric.Address{localAddress}}}); f.edge.device.Counters.Probes == probeCount {
 		t.Error("the switch has sent no probe")
 	}
 }
 
-// serveBehindFloor makes the switch miss a collection, and answers its requests with current. The result collects its suspects.
-func (f *fixture) serveBehindFloor(current ...fabric.Address) *[]fabric.Address {
-	var suspects []fabric.Address
+// serveBehindWatermark makes the switch miss a collection, and answers its requests with current. The result collects its unverified records.
+func (f *fixture) serveBehindWatermark(current ...fabric.Address) *[]fabric.Address {
+	var unverifiedRecords []fabric.Address
 	f.reflector.OnMessage = func(message wire.Message) {
-		if report, isReport := message.(*wire.Suspects); isReport {
-			suspects = append(suspects, report.Addresses...)
+		if report, isReport := message.(*wire.UnverifiedRecords); isReport {
+			unverifiedRecords = append(unverifiedRecords, report.Addresses...)
 		}
 		if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
 			f.reflector.Send(&wire.Addresses{IsBulk: true, Records: slices.Clone(current)})
 			f.reflector.Send(newAnswerEnd(request.Subscriptions[0].VNI))
 		}
 	}
-	floor := f.edge.device.Clock.Read(f.Now).Add(time.Minute)
-	f.send(&wire.Progress{VerifiedAt: floor.Add(time.Minute), Floor: floor})
+	watermark := f.edge.device.Clock.Read(f.Now).Add(time.Minute)
+	f.send(&wire.Progress{VerifiedAt: watermark.Add(time.Minute), Watermark: watermark})
 	f.RunFor(5 * time.Second)
-	return &suspects
+	return &unverifiedRecords
 }
 
 func TestSweepKeepsTheLocationOfARecordWithALowerMobility(t *testing.T) {
@@ -182,7 +182,7 @@ func TestSweepKeepsTheLocationOfARecordWithALowerMobility(t *testing.T) {
 	f := newFixture(t, &wire.Addresses{Records: []fabric.Address{moved}})
 	removals := &removalCounter{Observer: f.edge.device.Observer}
 	f.edge.device.Observer = removals
-	f.serveBehindFloor(localAddress)
+	f.serveBehindWatermark(localAddress)
 	f.send(newDenial(moved))
 	if info, _ := f.edge.GetAddress(localAddress.Key); info.Address != localAddress || removals.count != 0 {
 		t.Errorf("the switch has %+v after %d removals, expected %+v and no removal", info.Address, removals.count, localAddress)
@@ -201,22 +201,22 @@ func (counter *removalCounter) ObserveAddress(_ fabric.Instant, _ fabric.Key, ra
 }
 
 // The reflectors have collected the tombstone, and have accepted the same number again.
-func TestTombstoneBelowTheFloorDoesNotHideACurrentRecord(t *testing.T) {
+func TestTombstoneBelowTheWatermarkDoesNotHideACurrentRecord(t *testing.T) {
 	f, tombstone := newConvergedFixture(t), remoteAddress
 	tombstone.Withdraw(f.edge.device.Clock.Read(f.Now), true)
 	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}})
-	f.serveBehindFloor(localAddress, remoteAddress)
+	f.serveBehindWatermark(localAddress, remoteAddress)
 	if info, _ := f.edge.GetAddress(remoteAddress.Key); info.Address != remoteAddress {
 		t.Errorf("the switch has %+v, expected %+v", info.Address, remoteAddress)
 	}
 }
 
-// A rack that repeats an earlier deletion creates a tombstone below the stays that a collected one has withdrawn.
-func TestStreamBehindTheFloorDoesNotReplaceATombstone(t *testing.T) {
+// A rack that repeats an earlier deletion creates a tombstone below the location epochs that a collected one has withdrawn.
+func TestStreamBehindTheWatermarkDoesNotReplaceATombstone(t *testing.T) {
 	f, tombstone, later := newConvergedFixture(t), remoteAddress, remoteAddress
-	floor := f.edge.device.Clock.Read(f.Now)
-	tombstone.Withdraw(floor.Add(time.Minute), false)
-	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}}, &wire.Progress{VerifiedAt: floor}, &wire.Progress{VerifiedAt: floor, Floor: floor})
+	watermark := f.edge.device.Clock.Read(f.Now)
+	tombstone.Withdraw(watermark.Add(time.Minute), false)
+	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}}, &wire.Progress{VerifiedAt: watermark}, &wire.Progress{VerifiedAt: watermark, Watermark: watermark})
 	later.Sequence++
 	f.addReflector(t).Send(&wire.Addresses{Records: []fabric.Address{later}})
 	f.RunFor(settleTime)
@@ -246,16 +246,16 @@ func TestStartingSwitchAdvertisesItsRackBeforeItAnswersAMarkerThatNeedsRoutes(t 
 	}
 }
 
-func TestUnacknowledgedRouteIsNotResentBehindTheFloor(t *testing.T) {
+func TestUnacknowledgedRouteIsNotResentBehindTheWatermark(t *testing.T) {
 	f := newConvergedFixture(t)
 	f.announceVM()
 	f.RunFor(time.Second)
-	floor := f.edge.device.Clock.Read(f.Now)
-	f.send(&wire.Progress{VerifiedAt: floor}, &wire.Progress{VerifiedAt: floor, Floor: floor})
+	watermark := f.edge.device.Clock.Read(f.Now)
+	f.send(&wire.Progress{VerifiedAt: watermark}, &wire.Progress{VerifiedAt: watermark, Watermark: watermark})
 	route := f.reflector.Addresses[0]
 	f.reflector.Addresses = nil
 	if f.RunFor(20 * time.Second); slices.Contains(f.reflector.Addresses, route) {
-		t.Errorf("the route %+v was sent again after the floor had passed it", route)
+		t.Errorf("the route %+v was sent again after the watermark had passed it", route)
 	}
 }
 
@@ -265,7 +265,7 @@ func TestSweepDoesNotStepBackToAnEarlierClaim(t *testing.T) {
 	later.Rack, later.Sequence = remoteAddress.Rack+1, remoteAddress.Sequence+1
 	f := newConvergedFixture(t)
 	f.send(&wire.Addresses{Records: []fabric.Address{later}})
-	f.serveBehindFloor(localAddress, remoteAddress)
+	f.serveBehindWatermark(localAddress, remoteAddress)
 	if info, _ := f.edge.GetAddress(later.Key); info.Location() != later.Rack {
 		t.Errorf("the address is in rack %d, expected %d", info.Location(), later.Rack)
 	}
@@ -282,9 +282,9 @@ func TestDeletionOfACollectedAddressIsAcceptedWithoutARoute(t *testing.T) {
 		mayHaveExpired, isAdvertised bool
 	}{"collected": {unknownKey, true, false}, "no outage": {unknownKey, false, true}, "live": {localAddress.Key, true, true}} {
 		f := newConvergedFixture(t)
-		floor := f.edge.device.Clock.Read(f.Now)
-		f.send(&wire.Progress{VerifiedAt: floor}, &wire.Progress{VerifiedAt: floor, Floor: floor})
-		advertisedCount, verdictCount := f.edge.device.Counters.Advertised, len(f.listSentPackets(packet.KindVerdicts))
+		watermark := f.edge.device.Clock.Read(f.Now)
+		f.send(&wire.Progress{VerifiedAt: watermark}, &wire.Progress{VerifiedAt: watermark, Watermark: watermark})
+		advertisedCount, ackCount := f.edge.device.Counters.Advertised, len(f.listSentPackets(packet.KindAcks))
 		deletion := packet.Announcement{Key: step.key, Sequence: 1, IsDeleted: true, MayHaveExpired: step.mayHaveExpired}
 		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
 			Kind: packet.KindAnnouncements, Rack: localRack, Announcements: []packet.Announcement{deletion},
@@ -292,7 +292,7 @@ func TestDeletionOfACollectedAddressIsAcceptedWithoutARoute(t *testing.T) {
 		if isAdvertised := f.edge.device.Counters.Advertised > advertisedCount; isAdvertised != step.isAdvertised {
 			t.Errorf("%s: the deletion is advertised: %t, expected %t", name, isAdvertised, step.isAdvertised)
 		}
-		if sent := f.listSentPackets(packet.KindVerdicts)[verdictCount:]; !step.isAdvertised && (len(sent) != 1 || !sent[0].Verdicts[0].IsAccepted) {
+		if sent := f.listSentPackets(packet.KindAcks)[ackCount:]; !step.isAdvertised && (len(sent) != 1 || !sent[0].Acks[0].IsAccepted) {
 			t.Errorf("%s: the verdicts are %+v, expected one acceptance", name, sent)
 		}
 	}

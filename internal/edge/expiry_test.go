@@ -15,7 +15,7 @@ import (
 func newExpiredFixture(t *testing.T) *fixture {
 	t.Helper()
 	f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}})
-	f.edge.device.Config.AddressTimeout, f.silenceDuration = time.Minute, time.Nanosecond
+	f.edge.device.Config.AddressTimeout, f.idleDuration = time.Minute, time.Nanosecond
 	f.edge.SetCarrier(f.Now, localRack, false)
 	f.RunFor(time.Minute)
 	f.expectLocation(t, localAddress.Key, localRack, 1)
@@ -60,7 +60,7 @@ func TestReturnedRackDeniesAbsentVMAtOnce(t *testing.T) {
 
 func TestAbsentVMHasItsTimeoutAfterAShortOutage(t *testing.T) {
 	f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}})
-	f.silenceDuration, f.isAbsent = time.Nanosecond, true
+	f.idleDuration, f.isAbsent = time.Nanosecond, true
 	for _, hasCarrier := range []bool{false, true} {
 		f.edge.SetCarrier(f.Now, localRack, hasCarrier)
 		f.RunFor(5 * time.Second)
@@ -106,18 +106,18 @@ func TestLaterVMTakesTheNumberOfALongExpiredAddress(t *testing.T) {
 		earlier.Sequence, earlier.Revision = 5, getTime(3*time.Hour)
 		link.State, link.IsExpired, link.Sequence = fabric.LinkDown, true, fabric.Sequence(getTime(test.expiryAge))
 		f.send(&wire.Addresses{Records: []fabric.Address{earlier}}, &wire.Attachments{Records: []fabric.Attachment{link}},
-			&wire.Progress{VerifiedAt: getTime(0)}, &wire.Progress{VerifiedAt: getTime(0), Floor: getTime(time.Hour)})
+			&wire.Progress{VerifiedAt: getTime(0)}, &wire.Progress{VerifiedAt: getTime(0), Watermark: getTime(time.Hour)})
 		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
 			Kind: packet.KindAnnouncements, Rack: localRack, Announcements: []packet.Announcement{{Key: earlier.Key, Sequence: 1, Revision: getTime(test.claimAge)}},
 		}))
-		var verdicts []packet.Verdict
+		var acks []packet.Ack
 		for _, datagram := range f.output {
 			if sent := (packet.Packet{}); packet.Decode(datagram.Payload, &sent) == nil {
-				verdicts = append(verdicts, sent.Verdicts...)
+				acks = append(acks, sent.Acks...)
 			}
 		}
-		if len(verdicts) == 0 || verdicts[0].IsRenumbering() != test.expected {
-			t.Errorf("%+v: the verdicts are %+v", test, verdicts)
+		if len(acks) == 0 || acks[0].IsRenumbering() != test.expected {
+			t.Errorf("%+v: the verdicts are %+v", test, acks)
 		}
 	}
 }

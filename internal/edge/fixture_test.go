@@ -45,13 +45,13 @@ type fixture struct {
 	epoch   uint32
 	// isRackSilent drops the rack's acknowledgements, but not its BFD packets.
 	isRackSilent bool
-	// output holds the tenant frames and verdicts that the switch has sent.
+	// output holds the tenant frames and acks that the switch has sent.
 	output []peeringtest.Datagram
-	// silenceDuration is what the rack reports for each VM. Zero means AddressTimeout.
-	silenceDuration time.Duration
-	// stayEnd and isAbsent are the other fields of that report.
-	stayEnd  fabric.Timestamp
-	isAbsent bool
+	// idleDuration is what the rack reports for each VM. Zero means AddressTimeout.
+	idleDuration time.Duration
+	// locationEpochEnd and isAbsent are the other fields of that report.
+	locationEpochEnd fabric.Timestamp
+	isAbsent         bool
 }
 
 // newUnconnectedFixture returns a switch that has dialed its reflector.
@@ -157,15 +157,15 @@ func (f *fixture) answerDatagrams() {
 			f.rackBFD.Receive(f.Now, &control)
 		case packet.Decode(datagram.Payload, &sent) != nil:
 		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
-			sent.Kind, f.epoch = packet.KindPathReply, sent.Presence.Epoch
+			sent.Kind, f.epoch = packet.KindPathReply, sent.LastSeen.Epoch
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind == packet.KindFloodLease:
 			if f.rackBFD.GetRemoteDiagnostic() == bfd.NoDiagnostic {
 				f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, datagram.Payload)
 			}
-		case sent.Kind == packet.KindSilence:
-			sent.Silence.Duration, sent.Silence.IsConfirmed = cmp.Or(f.silenceDuration, f.edge.device.Config.AddressTimeout), true
-			sent.Silence.StayEnd, sent.Silence.IsAbsent = f.stayEnd, f.isAbsent
+		case sent.Kind == packet.KindIdleQuery:
+			sent.IdleQuery.Duration, sent.IdleQuery.IsConfirmed = cmp.Or(f.idleDuration, f.edge.device.Config.AddressTimeout), true
+			sent.IdleQuery.LocationEpochEnd, sent.IdleQuery.IsAbsent = f.locationEpochEnd, f.isAbsent
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind != packet.KindEchoRequest && sent.Kind != packet.KindHoldover && sent.Kind != packet.KindLinkProbe:
 			f.output = append(f.output, datagram)

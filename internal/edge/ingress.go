@@ -44,7 +44,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 			return
 		}
 	}
-	s.prober.ForwardFrame(now, l, tenant, p)
+	s.neighborCache.ForwardFrame(now, l, tenant, p)
 }
 
 // isGuestARP reports whether arp, the frame of p, is ARP that a guest has sent itself. Other guests need it even if it is
@@ -56,7 +56,7 @@ func isGuestARP(p *packet.Packet, arp *packet.ARP) bool {
 // forwardWithoutLearning handles a frame of a rack that cannot wait for the whole table. Each of its VMs would look new.
 func (s *Switch) forwardWithoutLearning(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	tenant, destination := s.tenants.Join(now, p.VNI), packet.GetDestination(p.Frame)
-	if s.tenants.PrioritizeJoin(tenant); s.prober.ReturnFrame(l, p) {
+	if s.tenants.PrioritizeJoin(tenant); s.neighborCache.ReturnFrame(l, p) {
 		return
 	}
 	arp, isARP := packet.DecodeARP(p.Frame)

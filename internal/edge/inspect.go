@@ -54,7 +54,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 func (s *Switch) listReasons() (reasons node.Reasons) {
 	s.feeds.AddServiceReasons(&reasons)
 	reasons.AddIf(s.links.IsDrained(), node.Reason{Kind: node.ReasonDrained})
-	// Other switches do not know one without links, so they never answer its survey.
+	// Other switches do not know one without links, so they never answer its isolation check.
 	reasons.AddIf(s.paths.GetReach().IsMinority() && len(s.links.List()) > 0, node.Reason{Kind: node.ReasonIsolated})
 	s.feeds.AddSessionReasons(&reasons)
 	for _, l := range s.links.List() {

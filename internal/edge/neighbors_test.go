@@ -136,8 +136,8 @@ func TestClaimDoesNotPreventVerification(t *testing.T) {
 			f.echoBindings()
 			startClaim(f)
 			bindings := f.edge.tenants.Find(testVNI).Bindings
-			if binding, _ := bindings.Get(ip); binding.MAC != localMAC || binding.IsWithdrawn() || f.edge.prober.CountBindingTasks() != 1 {
-				t.Fatalf("the binding is %+v with %d tasks, expected a live one of %v with 1", binding, f.edge.prober.CountBindingTasks(), localMAC)
+			if binding, _ := bindings.Get(ip); binding.MAC != localMAC || binding.IsWithdrawn() || f.edge.neighborCache.CountBindingTasks() != 1 {
+				t.Fatalf("the binding is %+v with %d tasks, expected a live one of %v with 1", binding, f.edge.neighborCache.CountBindingTasks(), localMAC)
 			}
 			f.receiveFrame(packet.AppendARPRequest(nil, otherMAC, serviceIPv4+1, serviceIPv4))
 			f.RunFor(time.Second)
@@ -166,8 +166,8 @@ func TestClaimWithoutProbeVerifiesTheOwner(t *testing.T) {
 		frame := packet.AppendGratuitousARP(nil, otherMAC, serviceIPv4)
 		localMAC.AppendTo(frame[6:6])
 		f.receiveFrame(frame)
-		if f.RunFor(settleTime); !f.hasVerificationRequest() || f.edge.prober.CountBindingTasks() != 0 {
-			t.Errorf("expected a verification of the former owner and no binding task, got %d tasks", f.edge.prober.CountBindingTasks())
+		if f.RunFor(settleTime); !f.hasVerificationRequest() || f.edge.neighborCache.CountBindingTasks() != 0 {
+			t.Errorf("expected a verification of the former owner and no binding task, got %d tasks", f.edge.neighborCache.CountBindingTasks())
 		}
 	})
 }

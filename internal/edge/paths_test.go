@@ -148,7 +148,7 @@ func TestFailureNoticeCountsOnlyWithoutReflector(t *testing.T) {
 	if f.edge.paths.FindRemote(stranger.RouterID).IsReachable() {
 		t.Error("a withdrawn switch counts before returnDelay")
 	}
-	if f.edge.paths.AdvanceRemovals(f.Now.Add(paths.ReturnDelay), bfd.Allowance{}); !f.edge.paths.FindRemote(stranger.RouterID).IsReachable() {
+	if f.edge.paths.AdvanceRemovals(f.Now.Add(paths.ReturnDelay), bfd.GracePeriod{}); !f.edge.paths.FindRemote(stranger.RouterID).IsReachable() {
 		t.Error("the feed's reachable set has not replaced the notice")
 	}
 }

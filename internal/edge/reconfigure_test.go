@@ -129,7 +129,7 @@ func (f *fixture) reloadAddressTimeout(t *testing.T, timeout time.Duration) {
 
 func TestReloadedTimeoutAppliesToSilentAddress(t *testing.T) {
 	f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}})
-	f.silenceDuration = 2 * time.Second
+	f.idleDuration = 2 * time.Second
 	if f.RunFor(f.edge.device.Config.AddressTimeout / 3); f.edge.device.Counters.Expired != 0 {
 		t.Fatal("the address has expired before AddressTimeout")
 	}
@@ -147,7 +147,7 @@ func TestReloadedTimeoutAppliesToSilentIP(t *testing.T) {
 		// The binding's first refresh starts between these ages.
 		for _, bindingAge := range []time.Duration{0, config.DefaultAddressTimeout - time.Second} {
 			f := newConvergedFixture(t)
-			f.silenceDuration = time.Millisecond
+			f.idleDuration = time.Millisecond
 			isWithdrawn := f.observeWithdrawal(serviceIPv6)
 			f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 1))
 			f.RunFor(bindingAge)

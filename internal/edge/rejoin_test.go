@@ -54,7 +54,7 @@ func TestJoinAwaitsOnlyAReflectorThatTheAnswerDoesNotCover(t *testing.T) {
 	}
 }
 
-func TestReturnedRouteGetsItsVerdictDuringTheJoin(t *testing.T) {
+func TestReturnedRouteGetsItsAckDuringTheJoin(t *testing.T) {
 	f, route := newFixture(t), localAddress
 	route.VNI++
 	f.reflector.OnMessage = func(message wire.Message) {
@@ -63,14 +63,14 @@ func TestReturnedRouteGetsItsVerdictDuringTheJoin(t *testing.T) {
 			f.reflector.Send(&wire.BarrierAck{ID: barrier.ID})
 		}
 	}
-	// The second announcement follows a lost verdict.
+	// The second announcement follows a lost ack.
 	for expectedCount := 1; expectedCount <= 2; expectedCount++ {
 		f.announceRoute(&route)
 		f.RunFor(settleTime)
 		acceptedCount := 0
 		for _, datagram := range f.output {
 			var sent packet.Packet
-			if packet.Decode(datagram.Payload, &sent) == nil && len(sent.Verdicts) == 1 && sent.Verdicts[0].IsAccepted {
+			if packet.Decode(datagram.Payload, &sent) == nil && len(sent.Acks) == 1 && sent.Acks[0].IsAccepted {
 				acceptedCount++
 			}
 		}
@@ -112,7 +112,7 @@ func TestRouteThatTheJoinLacksIsConfirmedAgain(t *testing.T) {
 	}
 }
 
-func TestDeletionThatTheJoinLacksGetsNoVerdict(t *testing.T) {
+func TestDeletionThatTheJoinLacksGetsNoAck(t *testing.T) {
 	f, live := newFixture(t), localAddress
 	live.VNI++
 	f.reflector.OnMessage = func(message wire.Message) {
@@ -125,8 +125,8 @@ func TestDeletionThatTheJoinLacksGetsNoVerdict(t *testing.T) {
 	}))
 	f.RunFor(settleTime)
 	f.send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{live}}, newAnswerEnd(live.VNI))
-	if info, _ := f.edge.GetAddress(live.Key); info.Location() != localRack || len(f.listSentPackets(packet.KindVerdicts)) > 0 {
-		t.Errorf("the address is in rack %d and the verdicts are %+v, expected rack %d and none", info.Location(), f.listSentPackets(packet.KindVerdicts), localRack)
+	if info, _ := f.edge.GetAddress(live.Key); info.Location() != localRack || len(f.listSentPackets(packet.KindAcks)) > 0 {
+		t.Errorf("the address is in rack %d and the verdicts are %+v, expected rack %d and none", info.Location(), f.listSentPackets(packet.KindAcks), localRack)
 	}
 }
 

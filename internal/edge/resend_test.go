@@ -34,15 +34,15 @@ func TestRoutesThatAReflectorHasForgottenAreResentAsItAcknowledges(t *testing.T)
 }
 
 func TestRackDeletesOnlyItsOwnAddressInADeniedSegment(t *testing.T) {
-	laterStay := localAddress
-	laterStay.Sequence++
+	laterLocationEpoch := localAddress
+	laterLocationEpoch.Sequence++
 	for name, test := range map[string]struct {
 		deleted     fabric.Address
 		isWithdrawn bool
 	}{
 		"own address":     {localAddress, true},
 		"another rack's":  {remoteAddress, false},
-		"a higher number": {laterStay, false},
+		"a higher number": {laterLocationEpoch, false},
 	} {
 		f := newFixture(t, &wire.Addresses{Records: []fabric.Address{remoteAddress}})
 		settings := f.edge.device.Config

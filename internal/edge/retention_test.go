@@ -22,7 +22,7 @@ func TestCollectionIsDelayedInProportionToTheTable(t *testing.T) {
 		records[0].Withdraw(horizon/2, false)
 		f := newFixture(t, &wire.Addresses{IsBulk: true, Records: records}, &wire.Progress{VerifiedAt: horizon})
 		f.edge.device.Phase = 0.5
-		f.reflector.Send(&wire.Progress{VerifiedAt: horizon, Floor: horizon})
+		f.reflector.Send(&wire.Progress{VerifiedAt: horizon, Watermark: horizon})
 
 		startedAt, tenant := f.Now, f.edge.tenants.Find(testVNI)
 		if tenant.CountTombstones() != 1 && step.expectedDelay > 0 {

@@ -27,17 +27,17 @@ func (f *fixture) announceVM() {
 }
 
 func TestSaturatedHostOriginatesNothingWhileReflectorsAreSilent(t *testing.T) {
-	for _, silence := range []time.Duration{400 * time.Millisecond, maxIsolationDelay} {
-		t.Run(silence.String(), func(t *testing.T) { testOriginationAfterSilence(t, silence) })
+	for _, idleTime := range []time.Duration{400 * time.Millisecond, maxIsolationDelay} {
+		t.Run(idleTime.String(), func(t *testing.T) { testOriginationAfterIdleTime(t, idleTime) })
 	}
 }
 
-func testOriginationAfterSilence(t *testing.T, silence time.Duration) {
+func testOriginationAfterIdleTime(t *testing.T, idleTime time.Duration) {
 	f := newConvergedFixture(t)
 	f.edge.device.Stall.Host = overloadedHost{}
 	// The harness exchanges nothing with a closed peer, and does not tell the switch.
 	f.reflector.IsClosed = true
-	f.RunFor(silence)
+	f.RunFor(idleTime)
 	if f.announceVM(); !f.edge.device.IsServing || f.edge.device.Counters.Advertised != 0 {
 		t.Fatalf("isServing is %t after %d advertisements, expected true after 0", f.edge.device.IsServing, f.edge.device.Counters.Advertised)
 	}

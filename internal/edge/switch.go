@@ -21,14 +21,14 @@ import (
 
 // Switch implements node.Machine and node.TableReader. Its components point to each other, so it must not be copied.
 type Switch struct {
-	device    device.Device
-	links     links.Set
-	paths     paths.Selector
-	tenants   tenants.Set
-	forwarder forwarding.Forwarder
-	feeds     feeds.Set
-	learner   learning.Learner
-	prober    learning.Prober
+	device        device.Device
+	links         links.Set
+	paths         paths.Selector
+	tenants       tenants.Set
+	forwarder     forwarding.Forwarder
+	feeds         feeds.Set
+	learner       learning.Learner
+	neighborCache learning.NeighborCache
 	// client runs the replication protocol for the feeds and the tenant segments.
 	client *replica.Client
 	// received is reused for the packet being handled.
@@ -45,10 +45,10 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		Racks: s.links.GetRacks(), ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: d.Parameters,
 	}, replicaHost{s})
 	s.tenants = tenants.MakeSet(d, &s.links, &s.paths, s.client)
-	s.forwarder = forwarding.MakeForwarder(d, &s.links, &s.paths, &s.tenants, environment.Seed^uint64(environment.WallClock), s.prober.SnoopThirdParty)
+	s.forwarder = forwarding.MakeForwarder(d, &s.links, &s.paths, &s.tenants, environment.Seed^uint64(environment.WallClock), s.neighborCache.SnoopThirdParty)
 	s.feeds = feeds.MakeSet(d, environment, feeds.Consumers{Links: &s.links, Paths: &s.paths, Tenants: &s.tenants, Client: s.client, Origin: &s.learner})
-	s.learner = learning.MakeLearner(d, &s.links, &s.paths, &s.tenants, &s.feeds, &s.prober)
-	s.prober = learning.MakeProber(&s.learner, &s.forwarder)
+	s.learner = learning.MakeLearner(d, &s.links, &s.paths, &s.tenants, &s.feeds, &s.neighborCache)
+	s.neighborCache = learning.MakeProber(&s.learner, &s.forwarder)
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured, false)
 	}
@@ -86,7 +86,7 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 func isFromLink(p *packet.Packet) bool {
 	switch p.Kind {
 	case packet.KindLinkFrame, packet.KindLinkProbe, packet.KindLinkAck, packet.KindAnnouncements, packet.KindHoldover, packet.KindFloodLease,
-		packet.KindSilence, packet.KindMigration:
+		packet.KindIdleQuery, packet.KindMigration:
 		return true
 	default:
 		return (p.Kind == packet.KindPathReply || p.Kind == packet.KindNack) && p.Sender == 0
@@ -114,8 +114,8 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	case s.links.ReceiveControl(now, l, p):
 	case !s.device.AreLinksEnabled, !s.device.IsLearning && p.Kind != packet.KindLinkFrame:
 		s.device.Drops[node.DropNoTable]++
-	case p.Kind == packet.KindSilence:
-		s.learner.ReceiveSilence(now, l, p)
+	case p.Kind == packet.KindIdleQuery:
+		s.learner.ReceiveIdleReply(now, l, p)
 	case p.Kind == packet.KindMigration:
 		s.forwarder.ReceiveMigration(now, l, p)
 	case p.Kind == packet.KindNack:
@@ -156,7 +156,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	}
 	switch p.Kind {
 	case packet.KindUnicast:
-		if s.forwarder.ResolveUnicast(now, sender, p) && !s.prober.ReceiveVerificationRequest(now, p) {
+		if s.forwarder.ResolveUnicast(now, sender, p) && !s.neighborCache.ReceiveVerificationRequest(now, p) {
 			s.forwarder.ForwardUnicast(now, p, now)
 		}
 	case packet.KindBroadcast:
@@ -180,16 +180,16 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 // that much delay report no deadline of their own.
 func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.device.SampleOverload(now)
-	allowance := s.device.Stall.Measure(now, s.device.Config.BFDInterval)
-	isInPhase := s.links.Expire(now, allowance)
-	deadline := min(now.Add(s.device.Config.BFDInterval), s.feeds.RunTimers(now, allowance, isInPhase))
-	deadline = min(deadline, s.paths.AdvanceRemovals(now, allowance))
+	gracePeriod := s.device.Stall.Measure(now, s.device.Config.BFDInterval)
+	isInPhase := s.links.Expire(now, gracePeriod)
+	deadline := min(now.Add(s.device.Config.BFDInterval), s.feeds.RunTimers(now, gracePeriod, isInPhase))
+	deadline = min(deadline, s.paths.AdvanceRemovals(now, gracePeriod))
 	s.feeds.AdvanceRacks()
 	s.feeds.AdvanceReplica(now)
 	s.forwarder.ReleaseHeld(now)
 	s.forwarder.ExpireMigrations(now)
-	deadline = min(deadline, s.paths.AdvanceEchoes(now, allowance), s.forwarder.ContinueFloods(now), s.paths.AdvanceSearches(now))
-	changed, linkDeadline := s.links.Signal(now, allowance)
+	deadline = min(deadline, s.paths.AdvanceEchoes(now, gracePeriod), s.forwarder.ContinueFloods(now), s.paths.AdvanceSearches(now))
+	changed, linkDeadline := s.links.Signal(now, gracePeriod)
 	s.feeds.AdvertiseAttachments(changed)
 	deadline = min(deadline, linkDeadline, s.links.RequestFloodLeases(now))
 	deadline = min(deadline, s.learner.Advance(now))

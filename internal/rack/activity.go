@@ -8,7 +8,7 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 )
 
-// A port can outlive its guest's stay, and precede it. So only the guest's own frames, or the orchestrator's
+// A port can outlive its guest's location epoch, and precede it. So only the guest's own frames, or the orchestrator's
 // word, make a rack take an address from another.
 
 // activity tells whether a hosted VM sends, receives and is announced.
@@ -27,9 +27,9 @@ const (
 const (
 	// announcementPeriod covers the RARP frames with which a hypervisor announces one migration.
 	announcementPeriod = time.Second
-	// minPortStay is how long a real guest stays after its first frame, at least: no live migration is faster.
+	// minPortLocationEpoch is how long a real guest stays after its first frame, at least: no live migration is faster.
 	// One frame therefore suffices for a switch's clock wait.
-	minPortStay = 100 * time.Millisecond
+	minPortLocationEpoch = 100 * time.Millisecond
 )
 
 // SetChangeObserver sets the function that is called when the VMStatus of a VM with key changes by itself, in a
@@ -49,7 +49,7 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 	case activityFailed:
 		return wrapVMError(id, key, ErrFailedVM)
 	case activityPrepared, activitySuperseded:
-		host.beginStay(now, now, rack, index)
+		host.beginLocationEpoch(now, now, rack, index)
 	case activityActive:
 		if rack.migrations.departures[key] != nil {
 			host.renewClaim(now, rack, index)
@@ -70,7 +70,7 @@ func (host *Host) renewClaim(now fabric.Instant, rack *rack, index slot) {
 		entry.beginClaim(claimCanceled, host.readFabricTime(now, rack))
 		host.activate(now, rack, index)
 	}
-	host.beginStay(now, now, rack, index)
+	host.beginLocationEpoch(now, now, rack, index)
 	host.observeChange(rack.id, rack.vms.entries[index].key)
 }
 
@@ -81,8 +81,8 @@ func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 		return
 	}
 	if port := rack.ports.byKey[key]; port != nil {
-		for len(port.floatingMACs) > 0 {
-			rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: port.floatingMACs[0]})
+		for len(port.virtualMACs) > 0 {
+			rack.releaseVirtualMAC(fabric.Key{VNI: key.VNI, MAC: port.virtualMACs[0]})
 		}
 		rack.endBackups(port, port.getMACs().Contains)
 		port.device = nil
@@ -118,12 +118,12 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 	case activitySuperseded:
 		entry.beginClaim(claimReclaiming, host.readFabricTime(now, rack))
 	case activityPrepared:
-		host.numberStay(now, rack, entry)
+		host.numberLocationEpoch(now, rack, entry)
 	case activityActive, activityFailed:
 	}
 	entry.activity, entry.isAccepted, entry.isRestored = activityActive, false, false
-	entry.isStayRestored, entry.awaitsNotice = false, false
-	delete(rack.vms.silences.byKey, entry.key)
+	entry.isLocationEpochRestored, entry.awaitsNotice = false, false
+	delete(rack.vms.idleTimes.byKey, entry.key)
 	rack.recordArrival(now, entry)
 	rack.startTimer(now, index, true)
 	if port := rack.ports.byKey[entry.key]; port != nil {
@@ -137,22 +137,22 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 	}
 }
 
-// beginStay follows the first sign, no earlier than seenAt, that the guest of the VM at index is here.
-func (host *Host) beginStay(now, seenAt fabric.Instant, rack *rack, index slot) {
+// beginLocationEpoch follows the first sign, no earlier than seenAt, that the guest of the VM at index is here.
+func (host *Host) beginLocationEpoch(now, seenAt fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
-	entry.presentAt, entry.seenAt, entry.isMigration = now, seenAt.Add(minPortStay), entry.isMigration || entry.activity != activityActive
-	entry.isStayKnown = false
+	entry.presentAt, entry.seenAt, entry.isMigration = now, seenAt.Add(minPortLocationEpoch), entry.isMigration || entry.activity != activityActive
+	entry.isLocationEpochKnown = false
 	host.announceGuest(now, rack, index)
 }
 
-// announceGuest activates the VM at index if necessary, and announces what depends on its guest's presence.
+// announceGuest activates the VM at index if necessary, and announces what depends on its guest's last-seen stamp.
 func (host *Host) announceGuest(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	if entry.activity != activityActive || !entry.isManaged {
 		host.activate(now, rack, index)
 	}
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
-		host.announceFloatingMACs(now, rack, port)
+		host.announceVirtualMACs(now, rack, port)
 	}
 }
 
@@ -173,7 +173,7 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 	}
 	claimedIP := packet.GetClaimedIP(frame)
 	if mac != port.key.MAC {
-		if index, entry = host.claimFloatingMAC(now, rack, port, mac); entry == nil {
+		if index, entry = host.claimVirtualMAC(now, rack, port, mac); entry == nil {
 			host.counters.countPortDrop(port, portpolicy.SourceMAC)
 			return nil
 		}
@@ -189,24 +189,24 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 		host.counters.PortInactive++
 		return nil
 	case entry.seenAt == 0 && !entry.isResumed || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
-		host.beginStay(now, sentAfter, rack, index)
+		host.beginLocationEpoch(now, sentAfter, rack, index)
 	case entry.seenAt == 0 && entry.isAccepted:
-		// The switches have confirmed the stay since the restart, so it remains durable.
+		// The switches have confirmed the location epoch since the restart, so it remains durable.
 		if port.key == entry.key {
-			host.announceFloatingMACs(now, rack, port)
+			host.announceVirtualMACs(now, rack, port)
 		}
 	case entry.seenAt == 0:
-		// The guest has not just arrived, so it may leave within minPortStay.
+		// The guest has not just arrived, so it may leave within minPortLocationEpoch.
 		host.announceGuest(now, rack, index)
 	case entry.activity == activitySuperseded && port.isFailback(entry, frame):
-		host.beginStay(now, sentAfter, rack, index)
+		host.beginLocationEpoch(now, sentAfter, rack, index)
 	case entry.activity == activitySuperseded:
-		// The stay continues, so that the switches back off if the MAC is alive in two racks.
+		// The location epoch continues, so that the switches back off if the MAC is alive in two racks.
 		host.activate(now, rack, index)
 	}
-	// beginStay may have moved the entries.
+	// beginLocationEpoch may have moved the entries.
 	entry = &rack.vms.entries[index]
-	delete(rack.vms.silences.byKey, entry.key)
+	delete(rack.vms.idleTimes.byKey, entry.key)
 	entry.seenAt, entry.unansweredProbeCount = max(entry.seenAt, sentAfter), 0
 	if ip := claimedIP.ToIPv4(); entry.announcement != 0 && ip != 0 {
 		entry.senderIP, entry.senderIPAt = ip, now

@@ -47,7 +47,7 @@ func TestPreparedPortWaitsForRARP(t *testing.T) {
 	f.expectPendingCount(0)
 	f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC))
 	f.expectOutputs(0, "0s RARP", "0s #10")
-	f.deliverVerdict(vm, 10, 10, true)
+	f.deliverAck(vm, 10, 10, true)
 	f.expectState(vm, node.VMDurable)
 }
 
@@ -79,7 +79,7 @@ func TestRestoredGuestStaysDurableAtItsFirstFrame(t *testing.T) {
 	vm := makeVM(1, false)
 	f, _ := newPortFixture(t, Arrival{VM: vm, IsRestored: true})
 	for _, link := range f.Links {
-		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 	}
 	f.acceptFrames(f.takeKind(packet.KindLinkFrame)...)
 	f.expectState(vm, node.VMDurable)
@@ -111,13 +111,13 @@ func TestSupersededPortNeedsLaterFrameToReclaim(t *testing.T) {
 	f, port := newPortFixture(t, Arrival{VM: vm, Sequence: 100})
 	f.sendFromPort(vm, newDataFrame(vm.MAC))
 	f.expectOutputs(0, "0s #100")
-	timeout := f.newVerdict(vm, 100, 100, false)
+	timeout := f.newAck(vm, 100, 100, false)
 	timeout.WinningRevision = timeout.Revision
-	f.deliverVerdicts(timeout)
+	f.deliverAcks(timeout)
 	f.expectRaisedRevision(100, timeout.Revision)
 	f.expectOutputs(time.Millisecond)
 
-	f.deliverVerdict(vm, 100, 200, false)
+	f.deliverAck(vm, 100, 200, false)
 	f.host.HandlePortFrame(f.Now, f.Now.Add(-time.Millisecond), testRack, getKey(vm), newDataFrame(vm.MAC))
 	f.host.AnnounceAll(f.Now)
 	f.expectOutputs(3 * time.Second)
@@ -127,9 +127,9 @@ func TestSupersededPortNeedsLaterFrameToReclaim(t *testing.T) {
 	f.sendFromPort(vm, newDataFrame(vm.MAC))
 	f.expectRaisedRevision(200, timeout.Revision)
 
-	laterStay := f.newVerdict(vm, 200, 300, false)
-	laterStay.WinningRevision = laterStay.Revision + 1
-	f.deliverVerdicts(laterStay)
+	laterLocationEpoch := f.newAck(vm, 200, 300, false)
+	laterLocationEpoch.WinningRevision = laterLocationEpoch.Revision + 1
+	f.deliverAcks(laterLocationEpoch)
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
 	f.expectOutputs(time.Second)
 }
@@ -210,7 +210,7 @@ func TestVRRPAdvertisementSuggestsItsVirtualMAC(t *testing.T) {
 	f.sendFromPort(vm, encodeAdvertisement(vm.MAC))
 	f.RunFor(0)
 	if !slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool {
-		return packet.GetSource(output.Frame) == virtualMAC && output.Presence.SeenAt == 0
+		return packet.GetSource(output.Frame) == virtualMAC && output.LastSeen.SeenAt == 0
 	}) {
 		t.Error("the virtual MAC has no announcement without a date")
 	}
@@ -223,7 +223,7 @@ func TestRefusedDeletionIsDropped(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	refuse := func() {
 		for _, link := range f.Links {
-			f.Deliver(link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{{Key: getKey(vm), Refusal: packet.RefusedSegment}}})
+			f.Deliver(link, packet.Packet{Kind: packet.KindAcks, Acks: []packet.Ack{{Key: getKey(vm), Refusal: packet.RefusedSegment}}})
 		}
 	}
 	refuse()

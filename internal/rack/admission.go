@@ -63,12 +63,12 @@ func (host *Host) ForgetCandidate(id fabric.RackID, key fabric.Key) {
 	}
 }
 
-func (rack *rack) recordCandidateAnswer(source *link, verdict *packet.Verdict) {
-	if answers := rack.migrations.candidates[verdict.Key]; answers != nil {
-		answers[source.peer.RouterID] = verdict.Refusal
+func (rack *rack) recordCandidateAnswer(source *link, ack *packet.Ack) {
+	if answers := rack.migrations.candidates[ack.Key]; answers != nil {
+		answers[source.peer.RouterID] = ack.Refusal
 	}
-	if arrival := rack.migrations.arrivals[verdict.Key]; arrival != nil {
-		arrival.tableSequence = max(arrival.tableSequence, verdict.WinningSequence)
+	if arrival := rack.migrations.arrivals[ack.Key]; arrival != nil {
+		arrival.tableSequence = max(arrival.tableSequence, ack.WinningSequence)
 	}
 }
 
@@ -96,12 +96,12 @@ func (rack *rack) getAdmission(key fabric.Key) admission {
 
 // recordAdmission keeps no state for a VM that has neither been queried nor refused. An acceptance ends
 // the announcement, so nothing would correct the other switches' refusals afterwards.
-func (rack *rack) recordAdmission(source *link, verdict *packet.Verdict) {
-	if verdict.IsAccepted {
-		maps.DeleteFunc(rack.vms.admissions[verdict.Key], func(_ fabric.RouterID, refusal packet.Refusal) bool { return refusal != packet.NotRefused })
+func (rack *rack) recordAdmission(source *link, ack *packet.Ack) {
+	if ack.IsAccepted {
+		maps.DeleteFunc(rack.vms.admissions[ack.Key], func(_ fabric.RouterID, refusal packet.Refusal) bool { return refusal != packet.NotRefused })
 	}
-	if verdict.Refusal != packet.NotRefused || rack.vms.admissions[verdict.Key] != nil {
-		rack.getAdmission(verdict.Key)[source.peer.RouterID] = verdict.Refusal
+	if ack.Refusal != packet.NotRefused || rack.vms.admissions[ack.Key] != nil {
+		rack.getAdmission(ack.Key)[source.peer.RouterID] = ack.Refusal
 	}
 }
 

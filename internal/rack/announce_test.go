@@ -40,24 +40,24 @@ func (f *fixture) expectOutputs(duration time.Duration, expected ...string) []ra
 	return outputs
 }
 
-// newVerdict answers the current revision of vm, which may be deleted.
-func (f *fixture) newVerdict(vm config.VM, announced, winning fabric.Sequence, isAccepted bool) packet.Verdict {
-	verdict := packet.Verdict{Key: getKey(vm), Sequence: announced, WinningSequence: winning, IsAccepted: isAccepted}
+// newAck answers the current revision of vm, which may be deleted.
+func (f *fixture) newAck(vm config.VM, announced, winning fabric.Sequence, isAccepted bool) packet.Ack {
+	ack := packet.Ack{Key: getKey(vm), Sequence: announced, WinningSequence: winning, IsAccepted: isAccepted}
 	table := &f.host.racksByID[testRack].vms
-	if _, entry := table.findHosted(verdict.Key); entry != nil {
-		verdict.Revision = entry.revision
-	} else if index, isDeleted := table.deletedByKey[verdict.Key]; isDeleted {
-		verdict.Revision, verdict.IsDeleted = table.entries[index].revision, true
+	if _, entry := table.findHosted(ack.Key); entry != nil {
+		ack.Revision = entry.revision
+	} else if index, isDeleted := table.deletedByKey[ack.Key]; isDeleted {
+		ack.Revision, ack.IsDeleted = table.entries[index].revision, true
 	}
-	return verdict
+	return ack
 }
 
-func (f *fixture) deliverVerdicts(verdicts ...packet.Verdict) {
-	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindVerdicts, Verdicts: verdicts})
+func (f *fixture) deliverAcks(acks ...packet.Ack) {
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindAcks, Acks: acks})
 }
 
-func (f *fixture) deliverVerdict(vm config.VM, announced, winning fabric.Sequence, isAccepted bool) {
-	f.deliverVerdicts(f.newVerdict(vm, announced, winning, isAccepted))
+func (f *fixture) deliverAck(vm config.VM, announced, winning fabric.Sequence, isAccepted bool) {
+	f.deliverAcks(f.newAck(vm, announced, winning, isAccepted))
 }
 
 // expectRaisedRevision requires one announcement per link, with sequence and a revision above previous.
@@ -85,11 +85,11 @@ func newManagedFixture(t *testing.T) (*fixture, config.VM) {
 
 func TestManagedVMRetriesUntilItsSequenceIsAccepted(t *testing.T) {
 	f, vm := newManagedFixture(t)
-	f.deliverVerdict(vm, 9, 9, true)
+	f.deliverAck(vm, 9, 9, true)
 	f.expectOutputs(4*time.Second, "0s #10", "100ms #10", "300ms #10", "700ms #10", "1.5s #10", "2.5s #10", "3.5s #10")
 	f.expectPendingCount(1)
 	for _, link := range f.Links {
-		f.Deliver(link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{f.newVerdict(vm, 10, 10, true)}})
+		f.Deliver(link, packet.Packet{Kind: packet.KindAcks, Acks: []packet.Ack{f.newAck(vm, 10, 10, true)}})
 	}
 	f.expectOutputs(4 * time.Second)
 	f.expectPendingCount(0)
@@ -98,7 +98,7 @@ func TestManagedVMRetriesUntilItsSequenceIsAccepted(t *testing.T) {
 func TestArrivalIsRepeatedOnUnansweredLinks(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	f.expectOutputs(0, "0s #10")
-	f.deliverVerdict(vm, 10, 10, true)
+	f.deliverAck(vm, 10, 10, true)
 	f.RunFor(4 * time.Second)
 	counts := make(map[*racktest.Link]int)
 	for _, output := range f.TakeOutputs() {
@@ -129,13 +129,13 @@ func TestPendingArrivalIsAnnouncedWhenLinkComesUp(t *testing.T) {
 
 func TestRejectionRaisesTheSequenceOnce(t *testing.T) {
 	f, vm := newManagedFixture(t)
-	f.deliverVerdict(vm, 10, 10, true)
+	f.deliverAck(vm, 10, 10, true)
 	for _, announced := range []fabric.Sequence{10, 20} {
-		rejection := f.newVerdict(vm, announced, 20, false)
+		rejection := f.newAck(vm, announced, 20, false)
 		rejection.WinningRevision = rejection.Revision.Add(time.Hour)
-		f.deliverVerdicts(rejection)
+		f.deliverAcks(rejection)
 		f.expectRaisedRevision(20, rejection.WinningRevision)
-		f.deliverVerdicts(rejection)
+		f.deliverAcks(rejection)
 		f.expectOutputs(0)
 	}
 	if sequence, err := f.host.RemoveVM(testRack, getKey(vm)); sequence != 20 || err != nil {
@@ -154,27 +154,27 @@ func TestDepartedVMSendsNothing(t *testing.T) {
 		_, err := f.host.RemoveVM(testRack, getKey(vm))
 		f.requireNoError(err)
 		f.deliverFrame(0, testVNI, probe)
-		f.deliverVerdict(vm, 10, 20, false)
+		f.deliverAck(vm, 10, 20, false)
 		f.expectOutputs(2 * time.Second)
 		f.expectPendingCount(0)
 	}
 }
 
-func TestDeletionEndsOnlyWithItsOwnVerdict(t *testing.T) {
+func TestDeletionEndsOnlyWithItsOwnAck(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	f.expectOutputs(0, "0s #10")
-	lateAcceptance := f.newVerdict(vm, 10, 10, true)
+	lateAcceptance := f.newAck(vm, 10, 10, true)
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
-	f.deliverVerdicts(lateAcceptance)
+	f.deliverAcks(lateAcceptance)
 	f.expectOutputs(100*time.Millisecond, "0s #10 deleted", "100ms #10 deleted")
 
 	// The acceptance of one deletion does not end the next one, under the same sequence number.
-	lateAcceptance = f.newVerdict(vm, 10, 10, true)
+	lateAcceptance = f.newAck(vm, 10, 10, true)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 10}))
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
-	f.deliverVerdicts(lateAcceptance)
+	f.deliverAcks(lateAcceptance)
 	f.expectOutputs(100*time.Millisecond, "0s #10 deleted", "100ms #10 deleted")
-	f.deliverVerdict(vm, 10, 50, false)
+	f.deliverAck(vm, 10, 50, false)
 	f.expectOutputs(2 * time.Second)
 	f.expectPendingCount(0)
 }
@@ -190,12 +190,12 @@ func TestCreationCancelsAPendingDeletion(t *testing.T) {
 	f.expectPendingCount(1)
 }
 
-// acceptFrames gives a verdict on each unmanaged VM's announcement among outputs.
+// acceptFrames gives an ack on each unmanaged VM's announcement among outputs.
 func (f *fixture) acceptFrames(outputs ...racktest.Output) {
 	for _, output := range outputs {
-		if number := fabric.Sequence(output.Presence.Announcement); number != 0 {
+		if number := fabric.Sequence(output.LastSeen.Announcement); number != 0 {
 			key := fabric.Key{VNI: output.VNI, MAC: packet.GetSource(output.Frame)}
-			f.Deliver(output.Link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{{Key: key, Sequence: number, IsAccepted: true}}})
+			f.Deliver(output.Link, packet.Packet{Kind: packet.KindAcks, Acks: []packet.Ack{{Key: key, Sequence: number, IsAccepted: true}}})
 		}
 	}
 }
@@ -213,16 +213,16 @@ func TestUnmanagedVMAnnouncesLikeQEMU(t *testing.T) {
 	f.expectPendingCount(0)
 }
 
-func TestAnnouncementIsResentUntilItsOwnVerdict(t *testing.T) {
+func TestAnnouncementIsResentUntilItsOwnAck(t *testing.T) {
 	f, vm := newFixture(t, nil), makeVM(1, false)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm}))
-	earlierStay := f.expectOutputs(0, "0s GARP")
+	earlierLocationEpoch := f.expectOutputs(0, "0s GARP")
 	_, err := f.host.RemoveVM(testRack, getKey(vm))
 	f.requireNoError(err)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm}))
-	f.acceptFrames(earlierStay...)
+	f.acceptFrames(earlierLocationEpoch...)
 	outputs := f.expectOutputs(2100*time.Millisecond, "0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP", "1.2s GARP", "1.6s GARP", "2s GARP")
-	if last, resent := outputs[4].Presence, outputs[6].Presence; resent.SeenAt > last.SeenAt || resent.Stay != 1600*time.Millisecond {
+	if last, resent := outputs[4].LastSeen, outputs[6].LastSeen; resent.SeenAt > last.SeenAt || resent.LocationEpoch != 1600*time.Millisecond {
 		t.Errorf("the resent frame has %+v, expected the date of the guest's last frame, %+v", resent, last)
 	}
 	// The VM is a recent arrival for 5 s.
@@ -354,8 +354,8 @@ func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
 			f.acceptFrames(output)
 			for _, entry := range output.Announcements {
 				announced[entry.MAC] = true
-				verdict := packet.Verdict{Key: entry.Key, Sequence: entry.Sequence, WinningSequence: entry.Sequence, IsAccepted: true}
-				f.Deliver(output.Link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{verdict}})
+				ack := packet.Ack{Key: entry.Key, Sequence: entry.Sequence, WinningSequence: entry.Sequence, IsAccepted: true}
+				f.Deliver(output.Link, packet.Packet{Kind: packet.KindAcks, Acks: []packet.Ack{ack}})
 			}
 			if output.Kind == packet.KindLinkFrame && packet.GetSource(output.Frame) >= makeVM(1<<20, false).MAC {
 				isMigrationSent = isMigrationSent || packet.GetSource(output.Frame) == migrated.MAC && output.At == migratedAt
@@ -380,7 +380,7 @@ func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
 	}
 }
 
-func TestBulkWaitsForVerdicts(t *testing.T) {
+func TestBulkWaitsForAcks(t *testing.T) {
 	f := newFixture(t, makeRacks(40, 1000)...)
 	f.host.AnnounceAll(f.Now)
 	f.RunFor(100 * bulkStepInterval)
@@ -468,7 +468,7 @@ func TestBulkSlowsDownWhileLinksAreOverdue(t *testing.T) {
 // The switch's end of a link is up first, and its aging then probes at once.
 func TestAnswerWithoutLinksSaysThatTheAddressMayHaveExpired(t *testing.T) {
 	f, vm := newManagedFixture(t)
-	f.deliverVerdict(vm, 10, 10, true)
+	f.deliverAck(vm, 10, 10, true)
 	for _, link := range f.Links {
 		link.Session.SetAdminDown(true)
 	}
@@ -480,13 +480,13 @@ func TestAnswerWithoutLinksSaysThatTheAddressMayHaveExpired(t *testing.T) {
 		if outputs := f.TakeOutputs(); len(outputs) != 1 || !outputs[0].Announcements[0].MayHaveExpired {
 			t.Errorf("after %s the rack sent %+v, expected one announcement with MayHaveExpired", step, outputs)
 		}
-		f.deliverVerdict(vm, 10, 10, true)
+		f.deliverAck(vm, 10, 10, true)
 	}
 }
 
 func TestAnswerAfterPauseSaysThatTheAddressMayHaveExpired(t *testing.T) {
 	f, vm := newManagedFixture(t)
-	f.deliverVerdict(vm, 10, 10, true)
+	f.deliverAck(vm, 10, 10, true)
 	f.RunFor(2 * time.Second)
 	f.TakeOutputs()
 	f.Now = f.Now.Add(minExpiryTime)
@@ -498,7 +498,7 @@ func TestAnswerAfterPauseSaysThatTheAddressMayHaveExpired(t *testing.T) {
 
 func TestRepeatedDeletionSaysThatTheAddressMayHaveExpired(t *testing.T) {
 	f, vm := newManagedFixture(t)
-	f.deliverVerdict(vm, 10, 10, true)
+	f.deliverAck(vm, 10, 10, true)
 	f.RunFor(2 * time.Second)
 	f.host.racks[0].markExpiry()
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))

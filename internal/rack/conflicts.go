@@ -14,7 +14,7 @@ func (host *Host) readFabricTime(now fabric.Instant, rack *rack) fabric.Timestam
 	return cmp.Or(rack.holdover.Read(now), fabric.Timestamp(host.readWallClock(now)))
 }
 
-// getFirstRevision returns the revision of a stay with sequence that begins now.
+// getFirstRevision returns the revision of a location epoch with sequence that begins now.
 func (host *Host) getFirstRevision(now fabric.Instant, rack *rack, sequence fabric.Sequence) fabric.Timestamp {
 	wallClock, fabricTime := host.readWallClock(now), host.readFabricTime(now, rack)
 	if time.Duration(sequence-wallClock).Abs() > maxSequenceSkew || time.Duration(fabricTime-fabric.Timestamp(wallClock)).Abs() > clock.MaxHoldoverDelay {
@@ -23,10 +23,10 @@ func (host *Host) getFirstRevision(now fabric.Instant, rack *rack, sequence fabr
 	return 0
 }
 
-// getStayRevision returns the revision of entry if its stay begins now. The activation of a prepared port is dated
+// getLocationEpochRevision returns the revision of entry if its location epoch begins now. The activation of a prepared port is dated
 // early, so that a cancellation which follows it is later by any rack's clock. It is never dated before the port's attach,
 // which may itself follow a cancellation.
-func (host *Host) getStayRevision(now fabric.Instant, rack *rack, entry *vm) fabric.Timestamp {
+func (host *Host) getLocationEpochRevision(now fabric.Instant, rack *rack, entry *vm) fabric.Timestamp {
 	if entry.activity != activityPrepared {
 		return host.getFirstRevision(now, rack, entry.sequence)
 	}
@@ -37,10 +37,10 @@ func (host *Host) getStayRevision(now fabric.Instant, rack *rack, entry *vm) fab
 	return host.readFabricTime(now, rack).Add(-margin)
 }
 
-// numberStay sets the version of a VM that becomes active for the first time, above any deletion of it in rack.
-func (host *Host) numberStay(now fabric.Instant, rack *rack, entry *vm) {
+// numberLocationEpoch sets the version of a VM that becomes active for the first time, above any deletion of it in rack.
+func (host *Host) numberLocationEpoch(now fabric.Instant, rack *rack, entry *vm) {
 	entry.sequence = cmp.Or(entry.sequence, host.readWallClock(now))
-	entry.revision = host.getStayRevision(now, rack, entry)
+	entry.revision = host.getLocationEpochRevision(now, rack, entry)
 	if index, isFound := rack.vms.deletedByKey[entry.key]; isFound {
 		if deleted := &rack.vms.entries[index]; deleted.sequence >= entry.sequence {
 			entry.sequence, entry.revision = deleted.sequence, deleted.revision
@@ -50,27 +50,27 @@ func (host *Host) numberStay(now fabric.Instant, rack *rack, entry *vm) {
 	}
 }
 
-// followsStayOf reports whether a restored VM without a port has begun its stay after the claim of winner, although that has
+// followsLocationEpochOf reports whether a restored VM without a port has begun its location epoch after the claim of winner, although that has
 // a higher number. A backup brings such a record of an earlier VM back, and no frame of a guest would correct it.
-func (entry *vm) followsStayOf(winner *fabric.Address) bool {
+func (entry *vm) followsLocationEpochOf(winner *fabric.Address) bool {
 	// A revision that stepAbove has derived from a number dates nothing.
 	isDated := winner.Revision != 0 && time.Duration(fabric.Sequence(winner.Revision)-winner.Sequence).Abs() > maxSequenceSkew
-	return entry.isStayRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.restoredRevision
+	return entry.isLocationEpochRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.restoredRevision
 }
 
 // hasMadeClaim reports whether winner, a version of the VM's own rack, dates the claim that entry continues. An earlier process
 // has then adopted its number, and has ended before that was saved.
 func (entry *vm) hasMadeClaim(winner *fabric.Address) bool {
-	return entry.isStayRestored && winner.Revision != 0 && time.Duration(winner.Revision-entry.getClaimTime()).Abs() <= maxSequenceSkew
+	return entry.isLocationEpochRestored && winner.Revision != 0 && time.Duration(winner.Revision-entry.getClaimTime()).Abs() <= maxSequenceSkew
 }
 
-// wasConfirmedAfter reports whether verdict names another rack's tombstone with the number of entry, and ActivateVM has followed that claim.
-func (entry *vm) wasConfirmedAfter(verdict *packet.Verdict) bool {
-	return verdict.IsDeleted && verdict.IsElsewhere && verdict.WinningSequence == entry.sequence &&
-		verdict.WinningRevision != 0 && verdict.WinningRevision.Add(maxSequenceSkew) < entry.confirmedAt
+// wasConfirmedAfter reports whether ack names another rack's tombstone with the number of entry, and ActivateVM has followed that claim.
+func (entry *vm) wasConfirmedAfter(ack *packet.Ack) bool {
+	return ack.IsDeleted && ack.IsElsewhere && ack.WinningSequence == entry.sequence &&
+		ack.WinningRevision != 0 && ack.WinningRevision.Add(maxSequenceSkew) < entry.confirmedAt
 }
 
-// getSavedRevision returns VMStatus.Revision. For an unmanaged VM that is the wall clock at the start of its stay.
+// getSavedRevision returns VMStatus.Revision. For an unmanaged VM that is the wall clock at the start of its location epoch.
 func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 	if !entry.isManaged {
 		return fabric.Timestamp(host.readWallClock(entry.presentAt))
@@ -78,31 +78,31 @@ func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 	return entry.getSavedRevision()
 }
 
-func (entry *vm) getStayTimes() StayTimes {
-	times := StayTimes{ConfirmedAt: entry.confirmedAt, AbortedSequence: entry.abortedSequence}
-	if entry.isManaged && !entry.hasPort && entry.isStayRestored && entry.restoredRevision != entry.revision {
+func (entry *vm) getLocationEpochTimes() LocationEpochTimes {
+	times := LocationEpochTimes{ConfirmedAt: entry.confirmedAt, AbortedSequence: entry.abortedSequence}
+	if entry.isManaged && !entry.hasPort && entry.isLocationEpochRestored && entry.restoredRevision != entry.revision {
 		// Like 0, the revision 1 follows no claim.
 		times.RestoredRevision = max(entry.restoredRevision, 1)
 	}
 	return times
 }
 
-// RestoreStay gives a configured VM the Sequence, Revision and StayTimes of its VMStatus in an earlier process.
+// RestoreLocationEpoch gives a configured VM the Sequence, Revision and LocationEpochTimes of its VMStatus in an earlier process.
 // It precedes the VM's first announcement.
-func (host *Host) RestoreStay(now fabric.Instant, id fabric.RackID, key fabric.Key, sequence fabric.Sequence, revision fabric.Timestamp, times StayTimes) {
+func (host *Host) RestoreLocationEpoch(now fabric.Instant, id fabric.RackID, key fabric.Key, sequence fabric.Sequence, revision fabric.Timestamp, times LocationEpochTimes) {
 	if rack, index, err := host.findVM(id, key); err == nil {
 		entry := &rack.vms.entries[index]
-		entry.sequence, entry.isRestored, entry.isStayRestored, entry.isConfigured = cmp.Or(sequence, entry.sequence), true, true, true
+		entry.sequence, entry.isRestored, entry.isLocationEpochRestored, entry.isConfigured = cmp.Or(sequence, entry.sequence), true, true, true
 		host.restoreRevision(now, entry, revision, times)
 	}
 }
 
-// restoreRevision continues the stay of an earlier process, so a claim that another rack has made meanwhile is the later one.
-func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp, times StayTimes) {
+// restoreRevision continues the location epoch of an earlier process, so a claim that another rack has made meanwhile is the later one.
+func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp, times LocationEpochTimes) {
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
 		entry.restore(saved, times)
 	} else {
-		entry.presentAt, entry.isStayKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now))))), true
+		entry.presentAt, entry.isLocationEpochKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now))))), true
 	}
 }
 
@@ -122,36 +122,36 @@ const (
 	resolutionRenew
 )
 
-// resolveRejection also updates the claim of entry by what verdict shows. winner is the version in verdict.
-func (entry *vm) resolveRejection(verdict *packet.Verdict, winner *fabric.Address) resolution {
-	isOwnClaim := !verdict.IsElsewhere && winner.Sequence > entry.sequence && entry.hasMadeClaim(winner)
-	isOtherStay, isChallenge := winner.Sequence > entry.sequence && !isOwnClaim || verdict.IsElsewhere, verdict.IsElsewhere && entry.isChallengedBy(winner)
+// resolveRejection also updates the claim of entry by what ack shows. winner is the version in ack.
+func (entry *vm) resolveRejection(ack *packet.Ack, winner *fabric.Address) resolution {
+	isOwnClaim := !ack.IsElsewhere && winner.Sequence > entry.sequence && entry.hasMadeClaim(winner)
+	isOtherLocationEpoch, isChallenge := winner.Sequence > entry.sequence && !isOwnClaim || ack.IsElsewhere, ack.IsElsewhere && entry.isChallengedBy(winner)
 	switch {
-	case entry.canBeSuperseded() && entry.wasConfirmedAfter(verdict):
+	case entry.canBeSuperseded() && entry.wasConfirmedAfter(ack):
 		// The activation would have been a reclaim if the rack had known of the other claim.
 		entry.claim, entry.claimedAt = claimReclaiming, entry.confirmedAt
-	case entry.claim == claimOrdinary && entry.followsStayOf(winner):
+	case entry.claim == claimOrdinary && entry.followsLocationEpochOf(winner):
 		entry.claim, entry.claimedAt = claimReclaiming, entry.revision
-	case isOtherStay:
+	case isOtherLocationEpoch:
 		entry.recordConflict()
 	}
-	// A verdict on a version without a revision does not have the winner's.
-	if verdict.IsElsewhere && !verdict.IsDeleted && winner.Sequence == entry.sequence && (isChallenge || entry.revision == 0) {
+	// An ack on a version without a revision does not have the winner's.
+	if ack.IsElsewhere && !ack.IsDeleted && winner.Sequence == entry.sequence && (isChallenge || entry.revision == 0) {
 		entry.recordDuplicate()
 	}
-	if entry.isConfigured && !verdict.IsElsewhere {
+	if entry.isConfigured && !ack.IsElsewhere {
 		// Another process has hosted this rack meanwhile.
-		isOtherStay = false
+		isOtherLocationEpoch = false
 	}
 	switch {
-	case !isOtherStay && entry.isReclaiming():
+	case !isOtherLocationEpoch && entry.isReclaiming():
 		return resolutionReclaim
-	case !isOtherStay && (verdict.IsDeleted || isOwnClaim || winner.Sequence == entry.sequence && winner.Revision > entry.revision):
-		// The stay has timed out, or an earlier process has not saved its last version.
+	case !isOtherLocationEpoch && (ack.IsDeleted || isOwnClaim || winner.Sequence == entry.sequence && winner.Revision > entry.revision):
+		// The location epoch has timed out, or an earlier process has not saved its last version.
 		return resolutionRepeat
-	case !isOtherStay:
+	case !isOtherLocationEpoch:
 		return resolutionRenew
-	case isChallenge && entry.hasPort && (verdict.IsDeleted || !entry.isStayRestored):
+	case isChallenge && entry.hasPort && (ack.IsDeleted || !entry.isLocationEpochRestored):
 		// A restored port may be the target whose crash has made the challenger return.
 		return resolutionRepeat
 	case entry.outranks(winner) && entry.hasPort && entry.mayPrecede(winner):
@@ -160,19 +160,19 @@ func (entry *vm) resolveRejection(verdict *packet.Verdict, winner *fabric.Addres
 		return resolutionReclaim
 	case entry.canBeSuperseded():
 		return resolutionYield
-	case !verdict.IsDeleted && winner.GetClaimTime() > entry.getClaimTime():
+	case !ack.IsDeleted && winner.GetClaimTime() > entry.getClaimTime():
 		// An emulated VM always competes for its address, but has nothing to show against a later claim.
 		return resolutionChallenge
 	}
 	return resolutionRenew
 }
 
-// handleRejection adopts the version that has beaten a managed VM. That may be the VM's next stay, so a real guest
+// handleRejection adopts the version that has beaten a managed VM. That may be the VM's next location epoch, so a real guest
 // must show that it is still here before the rack goes above it.
-func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, verdict *packet.Verdict) {
+func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ack *packet.Ack) {
 	entry, fabricTime := &rack.vms.entries[index], host.readFabricTime(now, rack)
-	winner := fabric.Address{Sequence: verdict.WinningSequence, Revision: verdict.WinningRevision}
-	result := entry.resolveRejection(verdict, &winner)
+	winner := fabric.Address{Sequence: ack.WinningSequence, Revision: ack.WinningRevision}
+	result := entry.resolveRejection(ack, &winner)
 	host.counters.Rejections++
 	entry.adopt(&winner)
 	entry.mayHaveExpired, entry.isAccepted = false, false
@@ -196,23 +196,25 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	host.observeChange(rack.id, entry.key)
 }
 
-// canBeSuperseded is false for an emulated VM that is known to be here, because this process has begun its stay.
+// canBeSuperseded is false for an emulated VM that is known to be here, because this process has begun its location epoch.
 func (entry *vm) canBeSuperseded() bool {
-	return entry.hasPort || entry.isStayRestored || entry.isUnlisted
+	return entry.hasPort || entry.isLocationEpochRestored || entry.isUnlisted
 }
 
-// SetUnlisted records whether the file for the next start lacks the configured VM with key. If so, the VM yields to a later stay.
+// SetUnlisted records whether the file for the next start lacks the configured VM with key. If so, the VM yields to a later location epoch.
 func (host *Host) SetUnlisted(id fabric.RackID, key fabric.Key, isUnlisted bool) {
 	if rack, index, err := host.findVM(id, key); err == nil {
 		rack.vms.entries[index].isUnlisted = isUnlisted
 	}
 }
 
-// recordDuplicate follows a claim of another rack that need not be a later stay. A restored VM that a switch has
+// recordDuplicate follows a claim of another rack that need not be a later location epoch. A restored VM that a switch has
 // accepted then competes for its address as before the restart, because no frame of a guest would activate it again.
-func (entry *vm) recordDuplicate() { entry.isStayRestored = entry.isStayRestored && entry.isRestored }
+func (entry *vm) recordDuplicate() {
+	entry.isLocationEpochRestored = entry.isLocationEpochRestored && entry.isRestored
+}
 
-// hasVersionOf reports whether verdict answers the current version of entry.
-func (entry *vm) hasVersionOf(verdict *packet.Verdict) bool {
-	return verdict.Sequence == entry.sequence && verdict.Revision == entry.revision
+// hasVersionOf reports whether ack answers the current version of entry.
+func (entry *vm) hasVersionOf(ack *packet.Ack) bool {
+	return ack.Sequence == entry.sequence && ack.Revision == entry.revision
 }

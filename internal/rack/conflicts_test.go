@@ -10,7 +10,7 @@ import (
 	"bilvane.example/evpn/internal/core/node"
 )
 
-// rivalRacks runs one VM in two racks, and gives each the verdicts of one table.
+// rivalRacks runs one VM in two racks, and gives each the acks of one table.
 type rivalRacks struct {
 	source, target *fixture
 	key            fabric.Key
@@ -28,7 +28,7 @@ func newRivalRacks(t *testing.T, skew time.Duration, port Port) *rivalRacks {
 	return racks
 }
 
-// runFor records the claims of both racks, and sends no verdict.
+// runFor records the claims of both racks, and sends no ack.
 func (racks *rivalRacks) runFor(duration time.Duration) {
 	for index, f := range []*fixture{racks.source, racks.target} {
 		f.RunFor(duration)
@@ -53,9 +53,9 @@ func (racks *rivalRacks) resolve() (locations []fabric.RackID) {
 			loser, claim, winner = racks.target, winner, claim
 		}
 		locations = append(locations, winner.Location())
-		verdict := loser.newVerdict(makeVM(1, true), claim.Sequence, winner.Sequence, false)
-		verdict.WinningRevision, verdict.IsDeleted, verdict.IsElsewhere = winner.Revision, winner.IsWithdrawn(), true
-		loser.deliverVerdicts(verdict)
+		ack := loser.newAck(makeVM(1, true), claim.Sequence, winner.Sequence, false)
+		ack.WinningRevision, ack.IsDeleted, ack.IsElsewhere = winner.Revision, winner.IsWithdrawn(), true
+		loser.deliverAcks(ack)
 		if racks.runFor(time.Millisecond); racks.records[loser] == claim {
 			break
 		}
@@ -86,7 +86,7 @@ func (racks *rivalRacks) restartRack(t *testing.T, f *fixture, port Port) {
 	next.RunFor(f.Now.Sub(next.Now))
 	*f = *next
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{
-		VM: saved.VM, Sequence: saved.Sequence, Revision: saved.Revision, StayTimes: saved.StayTimes, Port: port, IsRestored: true,
+		VM: saved.VM, Sequence: saved.Sequence, Revision: saved.Revision, LocationEpochTimes: saved.LocationEpochTimes, Port: port, IsRestored: true,
 	}))
 }
 
@@ -112,7 +112,7 @@ func expectLastLocation(t *testing.T, locations []fabric.RackID, expected fabric
 
 var clockSkews = []time.Duration{-40 * time.Millisecond, -5 * time.Millisecond, 0, 5 * time.Millisecond, 40 * time.Millisecond}
 
-func TestStayAfterCancellationOutranksIt(t *testing.T) {
+func TestLocationEpochAfterCancellationOutranksIt(t *testing.T) {
 	for _, skew := range clockSkews {
 		for name, arrival := range map[string]Arrival{"boot": {}, "migration": {IsMigration: true}, "inactive": {State: node.VMInactive}} {
 			for _, isDeleted := range []bool{false, true} {
@@ -168,7 +168,7 @@ func TestDeletionAtSourceLeavesAttachedGuestOfTarget(t *testing.T) {
 	}
 }
 
-func TestAbortOutranksCrashedTargetButNotNextStay(t *testing.T) {
+func TestAbortOutranksCrashedTargetButNotNextLocationEpoch(t *testing.T) {
 	for _, skew := range clockSkews {
 		t.Run(fmt.Sprint("crashed target, skew ", skew), func(t *testing.T) {
 			racks := newRivalRacks(t, skew, &recordingPort{})
@@ -180,7 +180,7 @@ func TestAbortOutranksCrashedTargetButNotNextStay(t *testing.T) {
 			expectLastLocation(t, racks.resolve(), 1)
 		})
 		if skew >= 0 {
-			t.Run(fmt.Sprint("next stay, skew ", skew), func(t *testing.T) {
+			t.Run(fmt.Sprint("next location epoch, skew ", skew), func(t *testing.T) {
 				racks := newRivalRacks(t, skew, &recordingPort{})
 				racks.abortMigration(&recordingPort{})
 				racks.attachTarget(Arrival{Port: &recordingPort{}})
@@ -195,7 +195,7 @@ func TestRestartedTargetWithoutPortYieldsToAbortButNotToDuplicate(t *testing.T) 
 		racks := newRivalRacks(t, 0, nil)
 		racks.attachTarget(Arrival{IsMigration: true})
 		racks.restartRack(t, racks.target, nil)
-		racks.target.deliverVerdict(makeVM(1, true), 11, 11, true)
+		racks.target.deliverAck(makeVM(1, true), 11, 11, true)
 		if racks.runFor(time.Second); isAborted {
 			racks.abortMigration(nil)
 		}
@@ -222,7 +222,7 @@ func TestDeletionAfterCancellationIsSavedWhileItIsRetained(t *testing.T) {
 	racks.activateVM(racks.source)
 	f := racks.source
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, racks.key))
-	f.deliverVerdict(makeVM(1, true), 10, 10, true)
+	f.deliverAck(makeVM(1, true), 10, 10, true)
 	for _, isExpected := range []bool{true, false} {
 		if f.RunFor(deletionRetention * 3 / 4); f.host.IsDeletionPending(testRack, racks.key) != isExpected {
 			t.Errorf("expected a pending deletion: %t", isExpected)
@@ -237,15 +237,15 @@ func TestRestoredVMRecognizesItsUnsavedNumber(t *testing.T) {
 		isElsewhere            bool
 		expected               resolution
 	}{
-		"unsaved reclaim":     {saved: -claimedAt, winningRevision: claimedAt + 1, expected: resolutionReclaim},
-		"unsaved renumbering": {saved: claimedAt, winningRevision: claimedAt, expected: resolutionRepeat},
-		"later stay":          {saved: -claimedAt, winningRevision: claimedAt.Add(time.Second), expected: resolutionYield},
-		"another rack":        {saved: -claimedAt, winningRevision: claimedAt + 1, isElsewhere: true, expected: resolutionYield},
+		"unsaved reclaim":      {saved: -claimedAt, winningRevision: claimedAt + 1, expected: resolutionReclaim},
+		"unsaved renumbering":  {saved: claimedAt, winningRevision: claimedAt, expected: resolutionRepeat},
+		"later location epoch": {saved: -claimedAt, winningRevision: claimedAt.Add(time.Second), expected: resolutionYield},
+		"another rack":         {saved: -claimedAt, winningRevision: claimedAt + 1, isElsewhere: true, expected: resolutionYield},
 	} {
-		entry := vm{version: version{sequence: 10}, isManaged: true, hasPort: true, isStayRestored: true}
-		entry.restore(test.saved, StayTimes{})
-		verdict := packet.Verdict{WinningSequence: 12, WinningRevision: test.winningRevision, IsElsewhere: test.isElsewhere}
-		if result := entry.resolveRejection(&verdict, &fabric.Address{Sequence: 12, Revision: test.winningRevision}); result != test.expected {
+		entry := vm{version: version{sequence: 10}, isManaged: true, hasPort: true, isLocationEpochRestored: true}
+		entry.restore(test.saved, LocationEpochTimes{})
+		ack := packet.Ack{WinningSequence: 12, WinningRevision: test.winningRevision, IsElsewhere: test.isElsewhere}
+		if result := entry.resolveRejection(&ack, &fabric.Address{Sequence: 12, Revision: test.winningRevision}); result != test.expected {
 			t.Errorf("%s: the resolution is %d, expected %d", name, result, test.expected)
 		}
 	}

@@ -73,7 +73,7 @@ func (host *Host) probeDeclaredIPs(now fabric.Instant, port *attachedPort, owner
 	return ipCount
 }
 
-// claimDeclaredIPs follows the first acceptance of a stay of entry, and a change of its declaration.
+// claimDeclaredIPs follows the first acceptance of a location epoch of entry, and a change of its declaration.
 func (host *Host) claimDeclaredIPs(now fabric.Instant, rack *rack, entry *vm) {
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
 		port.declared.claimedAt = nil
@@ -84,13 +84,13 @@ func (host *Host) claimDeclaredIPs(now fabric.Instant, rack *rack, entry *vm) {
 // probeDeclaredIP probes ip at the own MAC of port, and at one of its further MACs per round.
 func (host *Host) probeDeclaredIP(port *attachedPort, ip fabric.IP) {
 	probes, targets := &port.declared, []fabric.MAC{port.key.MAC}
-	if count := len(port.floatingMACs); count > 0 {
-		targets = append(targets, port.floatingMACs[probes.round%count])
+	if count := len(port.virtualMACs); count > 0 {
+		targets = append(targets, port.virtualMACs[probes.round%count])
 	}
 	for _, target := range targets {
 		host.frame = packet.AppendIPProbe(host.frame[:0], packet.GetSearchProbe(), target, ip)
 		if request, isARP := packet.DecodeARP(host.frame); isARP {
-			host.writeARPProbes(port, target, packet.VLANTags{}, &request, probes.isUnanswered(ip) || port.prober.ignoresSelfProbes)
+			host.writeARPProbes(port, target, packet.VLANTags{}, &request, probes.isUnanswered(ip) || port.neighborCache.ignoresSelfProbes)
 		} else {
 			host.writeToPort(port, host.frame)
 		}

@@ -24,7 +24,7 @@ type retainedDeletion struct {
 	acceptedAt fabric.Instant
 }
 
-// startDeletion announces the withdrawal of the stopped VM at index. That keeps its version, so it deletes no later stay.
+// startDeletion announces the withdrawal of the stopped VM at index. That keeps its version, so it deletes no later location epoch.
 func (rack *rack) startDeletion(now fabric.Instant, index slot) {
 	entry := &rack.vms.entries[index]
 	if earlier, isFound := rack.vms.deletedByKey[entry.key]; isFound {
@@ -35,28 +35,28 @@ func (rack *rack) startDeletion(now fabric.Instant, index slot) {
 	rack.startTimer(now, index, true)
 }
 
-// handleDeletionVerdict handles an answer about the deleted VM at index.
-func (host *Host) handleDeletionVerdict(now fabric.Instant, rack *rack, index slot, verdict *packet.Verdict) {
-	winner := fabric.Address{Sequence: verdict.WinningSequence, Revision: verdict.WinningRevision}
+// handleDeletionAck handles an answer about the deleted VM at index.
+func (host *Host) handleDeletionAck(now fabric.Instant, rack *rack, index slot, ack *packet.Ack) {
+	winner := fabric.Address{Sequence: ack.WinningSequence, Revision: ack.WinningRevision}
 	switch entry := &rack.vms.entries[index]; {
-	case verdict.Refusal != packet.NotRefused:
+	case ack.Refusal != packet.NotRefused:
 		if rack.isRefusedByAll(entry.key) {
 			rack.vms.release(index)
 		}
-	case verdict.IsAccepted && !verdict.IsDeleted || !entry.hasVersionOf(verdict):
-	case verdict.IsElsewhere && (winner.Sequence > entry.sequence || !verdict.IsDeleted && !verdict.IsAccepted) && entry.outranks(&winner):
-		// The VM had come back from that stay. Only the other rack knows whether a guest still runs there.
+	case ack.IsAccepted && !ack.IsDeleted || !entry.hasVersionOf(ack):
+	case ack.IsElsewhere && (winner.Sequence > entry.sequence || !ack.IsDeleted && !ack.IsAccepted) && entry.outranks(&winner):
+		// The VM had come back from that location epoch. Only the other rack knows whether a guest still runs there.
 		entry.adopt(&winner)
 		entry.stepAbove(challengeOffset, host.readFabricTime(now, rack))
 		entry.isRetained = false
 		rack.startTimer(now, index, true)
-	case verdict.IsAccepted, entry.isRetained && verdict.IsDeleted && !verdict.IsElsewhere && verdict.WinningSequence == entry.sequence:
+	case ack.IsAccepted, entry.isRetained && ack.IsDeleted && !ack.IsElsewhere && ack.WinningSequence == entry.sequence:
 		// A sibling that has the tombstone already may reject the deletion. Every table can still lose that.
 		rack.vms.retainDeletion(now, index)
-	case verdict.WinningSequence == entry.sequence && !verdict.IsElsewhere && !entry.isRetained:
-		// An earlier process has not saved its last revision. Any nonzero one makes the next verdict name that.
+	case ack.WinningSequence == entry.sequence && !ack.IsElsewhere && !entry.isRetained:
+		// An earlier process has not saved its last revision. Any nonzero one makes the next ack name that.
 		entry.stepAbove(time.Nanosecond, host.readFabricTime(now, rack))
-		entry.revision = max(entry.revision, verdict.WinningRevision)
+		entry.revision = max(entry.revision, ack.WinningRevision)
 		rack.startTimer(now, index, true)
 	default:
 		rack.vms.release(index)

@@ -75,12 +75,12 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 		}
 	}
 	claim := packet.DecodeIPClaim(current.frame)
-	// A port that has a floating MAC must get the frames that another rack sends from it: they end its role as VRRP master.
+	// A port that has a virtual MAC must get the frames that another rack sends from it: they end its role as VRRP master.
 	for _, port := range rack.ports.byVNI[current.vni] {
 		owner := rack.vms.findActive(port.key)
 		// A guest that has migrated here since sentAt may have had the frame in its previous rack.
 		isForOwner := owner != nil && port.key.MAC != source && port.migratedAt <= current.sentAt
-		if port != current.ingress && port.lentVM == nil && (isForOwner || owner == nil && rack.hasLiveFloatingMAC(port)) {
+		if port != current.ingress && port.lentVM == nil && (isForOwner || owner == nil && rack.hasLiveVirtualMAC(port)) {
 			if host.writeToPort(port, current.frame); isForOwner && claim.Kind == packet.ClaimByAnnouncement {
 				host.defendDeclaration(rack, port, owner, claim.IP)
 			}

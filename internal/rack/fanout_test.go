@@ -60,8 +60,8 @@ func TestMigratedGuestGetsNoBroadcastFromBeforeItsArrival(t *testing.T) {
 		f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC))
 		port.frames = nil
 		for _, sentAt := range []fabric.Timestamp{racktest.WallClock.Add(-2 * time.Millisecond), racktest.WallClock, 0} {
-			presence := packet.Presence{Epoch: 1, SeenAt: fabric.Timestamp(packet.NewSendTime(sentAt))}
-			f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, Presence: presence, Frame: packet.AppendRARP(nil, 2)})
+			lastSeen := packet.LastSeen{Epoch: 1, SeenAt: fabric.Timestamp(packet.NewSendTime(sentAt))}
+			f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, LastSeen: lastSeen, Frame: packet.AppendRARP(nil, 2)})
 		}
 		if len(port.frames) != test.expectedCount {
 			t.Errorf("%s: the port got %d broadcasts, expected %d", name, len(port.frames), test.expectedCount)

@@ -81,19 +81,19 @@ func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, fram
 	if host.counters.FramesSent++; isSteered {
 		host.counters.Steered++
 	}
-	presence := link.token.getPresence(now, source.seenAt)
-	presence.Stay, presence.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
-	if source.isStayRestored && !source.hasPort && !source.isManaged {
-		presence.Stay = restoredStayLength
+	lastSeen := link.token.getLastSeen(now, source.seenAt)
+	lastSeen.LocationEpoch, lastSeen.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
+	if source.isLocationEpochRestored && !source.hasPort && !source.isManaged {
+		lastSeen.LocationEpoch = restoredLocationEpochLength
 	}
 	if source.awaitsNotice {
-		presence.SeenAt = 0
+		lastSeen.SeenAt = 0
 	}
 	output := packet.Packet{
 		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted,
-		IsNewStay:  !source.hasPort && !source.isManaged && !source.isStayKnown,
-		IsFromPort: origin != originRack, AwaitsReturn: origin >= originPortUnreviewed, IsRackLocal: origin == originPortRepeated,
-		IsDeclared: rack.hasDeclaredClaim(source, frame), Presence: presence, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
+		IsNewLocationEpoch: !source.hasPort && !source.isManaged && !source.isLocationEpochKnown,
+		IsFromPort:         origin != originRack, AwaitsReturn: origin >= originPortUnreviewed, IsRackLocal: origin == originPortRepeated,
+		IsDeclared: rack.hasDeclaredClaim(source, frame), LastSeen: lastSeen, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
 	}
 	if output.IsFromPort && packet.GetDestination(frame).IsMulticast() && len(rack.ports.byVNI[output.VNI]) > 1 {
 		host.dateFrame(now, rack, link, &output)
@@ -124,10 +124,10 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input 
 		return
 	}
 	if len(rack.ports.byKey) > 0 {
-		host.yieldFloatingMAC(now, rack, vni, frame)
+		host.yieldVirtualMAC(now, rack, vni, frame)
 	}
 	delivery := Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame}
-	delivery.age = packet.SendTime(input.Presence.SeenAt).GetAge(rack.holdover.Read(now))
+	delivery.age = packet.SendTime(input.LastSeen.SeenAt).GetAge(rack.holdover.Read(now))
 	if !packet.IsProbe(frame) {
 		host.deliverFrame(now, rack, delivery, input.CopyID)
 		return

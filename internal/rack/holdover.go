@@ -23,17 +23,17 @@ type token struct {
 }
 
 func (t *token) update(now fabric.Instant, request *packet.Packet) {
-	if request.Presence.Epoch != t.epoch {
-		*t = token{epoch: request.Presence.Epoch}
+	if request.LastSeen.Epoch != t.epoch {
+		*t = token{epoch: request.LastSeen.Epoch}
 	}
 	t.clock.Add(now, fabric.Timestamp(request.RequestedAt))
 }
 
-// getPresence dates an event at seenAt, unless that is zero.
-func (t *token) getPresence(now, seenAt fabric.Instant) packet.Presence {
-	presence := packet.Presence{Epoch: t.epoch}
+// getLastSeen dates an event at seenAt, unless that is zero.
+func (t *token) getLastSeen(now, seenAt fabric.Instant) packet.LastSeen {
+	lastSeen := packet.LastSeen{Epoch: t.epoch}
 	if held := t.clock.Read(now); held != 0 && seenAt != 0 {
-		presence.SeenAt = max(0, held.Add(min(0, seenAt.Sub(now))))
+		lastSeen.SeenAt = max(0, held.Add(min(0, seenAt.Sub(now))))
 	}
-	return presence
+	return lastSeen
 }

@@ -15,7 +15,7 @@ type Counters struct {
 	AnnouncementsSent uint64 `json:"announcements_sent"`
 	// Steered counts the frames that avoided a silent or lossy link.
 	Steered uint64 `json:"steered"`
-	// Rejections counts the verdicts that rejected the version of a managed VM.
+	// Rejections counts the acks that rejected the version of a managed VM.
 	Rejections     uint64 `json:"rejections"`
 	ProbesAnswered uint64 `json:"probes_answered"`
 	LinkFailures   uint64 `json:"link_failures"`
@@ -54,7 +54,7 @@ type Status struct {
 	UpLinkCount      int  `json:"up_link_count"`
 	StandbyLinkCount int  `json:"standby_link_count"`
 	VMCount          int  `json:"vm_count"`
-	// UnacceptedCount is the number of managed VMs and deletions that await a verdict.
+	// UnacceptedCount is the number of managed VMs and deletions that await an ack.
 	UnacceptedCount int `json:"unaccepted_count"`
 	// PendingCount is UnacceptedCount plus the number of unmanaged VMs that await one or have rounds left.
 	PendingCount int      `json:"pending_count"`

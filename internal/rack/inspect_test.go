@@ -33,10 +33,10 @@ func TestBlockedAnnouncementIsNotReportedAsPending(t *testing.T) {
 			t.Errorf("%s: the reasons are %q, expected %s as the last", phase, reasons, expected)
 		}
 	}
-	f.deliverVerdicts(packet.NewDeferral(getKey(vm)))
+	f.deliverAcks(packet.NewDeferral(getKey(vm)))
 	f.RunFor(10 * time.Second)
 	expectReason("after a deferral", node.ReasonVMsDuplicate)
-	f.deliverVerdict(vm, 10, 10, false)
+	f.deliverAck(vm, 10, 10, false)
 	expectReason("after another verdict", node.ReasonAnnouncementsPending)
 	for _, link := range f.host.GetLinks() {
 		f.host.SetCarrier(f.Now, testRack, link.Switch, false)

@@ -50,7 +50,7 @@ func newFixture(t testing.TB, racks ...[]config.VM) *fixture {
 	f.Machine = f.host
 	f.RunFor(0)
 	for _, link := range f.Links {
-		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 	}
 	f.TakeOutputs()
 	if status := f.getStatus(); !status.IsSettled || !status.IsServing {

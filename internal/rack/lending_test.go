@@ -48,7 +48,7 @@ func TestInactiveOrFailedPortLendsItsMAC(t *testing.T) {
 			f.sendFromPort(backup, newDataFrame(owner.MAC))
 			f.RunFor(time.Second)
 			isAnnouncement := func(output racktest.Output) bool {
-				return len(output.Frame) > 0 && packet.GetSource(output.Frame) == owner.MAC && !output.IsManaged && output.Presence.Announcement != 0
+				return len(output.Frame) > 0 && packet.GetSource(output.Frame) == owner.MAC && !output.IsManaged && output.LastSeen.Announcement != 0
 			}
 			if !slices.ContainsFunc(f.TakeOutputs(), isAnnouncement) || f.host.HasVM(testRack, getKey(child)) {
 				t.Error("expected an announcement of the lent MAC, and none of the owner's further MAC")

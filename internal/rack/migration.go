@@ -96,7 +96,7 @@ func (table *migrationTable) expireDeparture(now fabric.Instant, departure *migr
 	table.forgottenAt[departure.key] = now.Add(packet.MigrationLifetime + packet.MigrationInterval)
 }
 
-// forgetExpired follows the end of the stay of the VM with key.
+// forgetExpired follows the end of the location epoch of the VM with key.
 func (table *migrationTable) forgetExpired(key fabric.Key) {
 	if table.hasDeparture(key, migrationExpired) {
 		delete(table.departures, key)

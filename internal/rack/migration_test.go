@@ -122,17 +122,17 @@ func getTargetRevision(t *testing.T, delay time.Duration) fabric.Timestamp {
 }
 
 func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
-	for offset, expected := range map[time.Duration]node.VMState{10 * time.Millisecond: node.VMPending, minPortStay: node.VMSuperseded} {
+	for offset, expected := range map[time.Duration]node.VMState{10 * time.Millisecond: node.VMPending, minPortLocationEpoch: node.VMSuperseded} {
 		vm := makeVM(1, true)
 		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
 		f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
 		f.RunFor(time.Second)
 		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 		// The switches accept the cancellation before they have the target's claim.
-		f.deliverVerdict(vm, 10, 10, true)
-		rejection := f.newVerdict(vm, 10, 11, false)
+		f.deliverAck(vm, 10, 10, true)
+		rejection := f.newAck(vm, 10, 11, false)
 		rejection.WinningRevision, rejection.IsElsewhere = getTargetRevision(t, time.Second+offset), true
-		f.deliverVerdicts(rejection)
+		f.deliverAcks(rejection)
 		f.expectState(vm, expected)
 	}
 }
@@ -145,10 +145,10 @@ func TestCancellationOutlastsRestartAndAcceptance(t *testing.T) {
 	saved, err := f.host.GetVM(testRack, getKey(vm))
 	f.requireNoError(err)
 	f, _ = newPortFixture(t, Arrival{VM: vm, Sequence: saved.Sequence, Revision: saved.Revision, IsRestored: true})
-	f.deliverVerdict(vm, 10, 10, true)
-	rejection := f.newVerdict(vm, 10, 11, false)
+	f.deliverAck(vm, 10, 10, true)
+	rejection := f.newAck(vm, 10, 11, false)
 	rejection.WinningRevision, rejection.IsElsewhere = racktest.WallClock.Add(-time.Millisecond), true
-	f.deliverVerdicts(rejection)
+	f.deliverAcks(rejection)
 	f.expectState(vm, node.VMPending)
 }
 
@@ -156,10 +156,10 @@ func TestReturnedVMOutranksClaimOfTargetWithoutTakingAnotherNumber(t *testing.T)
 	vm := makeVM(1, true)
 	f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10, IsMigration: true, AbortedOffer: &Offer{Sequence: 11}})
 	f.expectOutputs(0, "0s #10")
-	rejection := f.newVerdict(vm, 10, 11, false)
+	rejection := f.newAck(vm, 10, 11, false)
 	// The clock of the target is ahead.
 	rejection.WinningRevision, rejection.IsElsewhere = racktest.WallClock.Add(10*time.Millisecond), true
-	f.deliverVerdicts(rejection)
+	f.deliverAcks(rejection)
 	f.expectRaisedRevision(11, rejection.WinningRevision)
 }
 
@@ -193,9 +193,9 @@ func TestCancellationDoesNotOutrankNextMove(t *testing.T) {
 			f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 			for _, winner := range winners {
 				f.expectState(vm, node.VMPending)
-				rejection := f.newVerdict(vm, sequence, winner.Sequence, false)
+				rejection := f.newAck(vm, sequence, winner.Sequence, false)
 				rejection.WinningRevision, rejection.IsElsewhere, sequence = winner.Revision, true, winner.Sequence
-				f.deliverVerdicts(rejection)
+				f.deliverAcks(rejection)
 			}
 			f.expectState(vm, node.VMSuperseded)
 		})
@@ -213,25 +213,25 @@ func TestCancellationAfterPauseTimeoutOutranksTargetAlsoAfterRestart(t *testing.
 	restarted, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10, Revision: saved.Revision, IsRestored: true, HasExpiredDeparture: saved.HasExpiredDeparture})
 	for _, f := range []*fixture{original, restarted} {
 		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
-		rejection := f.newVerdict(vm, 10, 11, false)
+		rejection := f.newAck(vm, 10, 11, false)
 		// The target has been prepared for a second, and activated 1 ms after racktest.WallClock.
 		rejection.WinningRevision, rejection.IsElsewhere = getTargetRevision(t, time.Second+time.Millisecond).Add(-time.Second), true
-		f.deliverVerdicts(rejection)
+		f.deliverAcks(rejection)
 		f.expectState(vm, node.VMPending)
 	}
 }
 
 func TestDeletionAfterCancellationWithdrawsOnlyEarlierClaimOfTarget(t *testing.T) {
-	for offset, isPending := range map[time.Duration]bool{-10 * time.Millisecond: true, 10 * time.Millisecond: false, minPortStay: false} {
+	for offset, isPending := range map[time.Duration]bool{-10 * time.Millisecond: true, 10 * time.Millisecond: false, minPortLocationEpoch: false} {
 		vm := makeVM(1, true)
 		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
 		f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
 		f.RunFor(time.Second)
 		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 		f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
-		rejection := f.newVerdict(vm, 10, 11, false)
+		rejection := f.newAck(vm, 10, 11, false)
 		rejection.WinningRevision, rejection.IsElsewhere, rejection.IsDeleted = racktest.WallClock.Add(time.Second+offset), true, false
-		if f.deliverVerdicts(rejection); f.host.IsDeletionPending(testRack, getKey(vm)) != isPending {
+		if f.deliverAcks(rejection); f.host.IsDeletionPending(testRack, getKey(vm)) != isPending {
 			t.Errorf("with a claim %v after the cancellation, expected a pending deletion: %t", offset, isPending)
 		}
 	}

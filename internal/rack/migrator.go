@@ -121,7 +121,7 @@ func (migrator *Migrator) advanceMigrations(now fabric.Instant, rack *rack) {
 	}
 }
 
-// resetMigrations follows the start of a stay of the VM with key, or its preparation.
+// resetMigrations follows the start of a location epoch of the VM with key, or its preparation.
 func (migrator *Migrator) resetMigrations(now fabric.Instant, rack *rack, key fabric.Key) {
 	if departure := rack.migrations.departures[key]; departure != nil && rack.vms.findActive(key) != nil {
 		rack.migrations.expireDeparture(now, departure)

@@ -7,34 +7,34 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 )
 
-// A switch whose table lacks a VM says so in a Silence request, until the rack answers that. From then on the repair is
-// the rack's: the VM is superseded, or announced until it has a verdict.
+// A switch whose table lacks a VM says so in a IdleQuery request, until the rack answers that. From then on the repair is
+// the rack's: the VM is superseded, or announced until it has an ack.
 
-// restoredStayLength is the Presence.Stay of a restored, emulated VM, so that any record of its rack covers the stay. Fabric time
+// restoredLocationEpochLength is the Last-seen stamp.Stay of a restored, emulated VM, so that any record of its rack covers the location epoch. Fabric time
 // may have jumped since the true start, and a new number would outrank a move that the table does not have yet.
-const restoredStayLength = 10 * 365 * 24 * time.Hour
+const restoredLocationEpochLength = 10 * 365 * 24 * time.Hour
 
 // applyNotice compares the VM that request names with the table of the switch at source.
 func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
-	index, entry := rack.vms.findHosted(request.Silence.Key)
+	index, entry := rack.vms.findHosted(request.IdleQuery.Key)
 	if entry == nil || entry.activity != activityActive {
-		if request.Silence.Location == packet.LocationElsewhere {
-			rack.repeatDeletion(now, request.Silence.Key)
+		if request.IdleQuery.Location == packet.LocationElsewhere {
+			rack.repeatDeletion(now, request.IdleQuery.Key)
 		}
 		return
 	}
-	entry.awaitsNotice = entry.awaitsNotice && request.Silence.Location == packet.LocationUnstated
-	if request.Silence.IsDenied {
-		host.handleVerdict(now, rack, source, packet.Verdict{Key: entry.key, Refusal: packet.RefusedSegment})
+	entry.awaitsNotice = entry.awaitsNotice && request.IdleQuery.Location == packet.LocationUnstated
+	if request.IdleQuery.IsDenied {
+		host.handleAck(now, rack, source, packet.Ack{Key: entry.key, Refusal: packet.RefusedSegment})
 	} else if rack.vms.admissions[entry.key][source.peer.RouterID] == packet.RefusedSegment {
-		host.handleVerdict(now, rack, source, packet.Verdict{Key: entry.key})
+		host.handleAck(now, rack, source, packet.Ack{Key: entry.key})
 	}
-	if request.Silence.Location == packet.LocationElsewhere && !entry.isManaged && source.dateClaim(now, request) > max(host.environment.Now, entry.unverifiedAt) {
+	if request.IdleQuery.Location == packet.LocationElsewhere && !entry.isManaged && source.dateClaim(now, request) > max(host.environment.Now, entry.unverifiedAt) {
 		// The claim follows the VM's return to the fabric, so it is no move that the restart has missed. For a managed VM
-		// that may be an aborted migration, which only the version in a verdict tells from a duplicate.
+		// that may be an aborted migration, which only the version in an ack tells from a duplicate.
 		entry.recordDuplicate()
 	}
-	switch location := request.Silence.Location; {
+	switch location := request.IdleQuery.Location; {
 	case location == packet.LocationElsewhere && entry.hasMovedAt(now, source.dateClaim(now, request)):
 		host.supersedeVM(now, rack, entry)
 	case location != packet.LocationUnstated && entry.isUnverified():
@@ -49,10 +49,10 @@ func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, requ
 // dateClaim returns when another rack claimed the address of request, however long that has waited in a socket.
 func (link *link) dateClaim(now fabric.Instant, request *packet.Packet) fabric.Instant {
 	delay := max(0, time.Duration(link.token.clock.Read(now)-fabric.Timestamp(request.RequestedAt)))
-	return now.Add(-delay - request.Silence.Duration)
+	return now.Add(-delay - request.IdleQuery.Duration)
 }
 
-// hasMovedAt reports whether another rack's claim at claimedAt ends the stay of an unmanaged VM. It does not if the
+// hasMovedAt reports whether another rack's claim at claimedAt ends the location epoch of an unmanaged VM. It does not if the
 // guest has sent a later frame, with which a switch can still take the address back.
 func (entry *vm) hasMovedAt(now, claimedAt fabric.Instant) bool {
 	isSeen := entry.hasPort && entry.seenAt > claimedAt && entry.seenAt != 0 && now.Sub(entry.seenAt) < learningTime

@@ -12,17 +12,17 @@ import (
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 
-func (f *fixture) deliverNotice(vm config.VM, notice packet.Silence) {
+func (f *fixture) deliverNotice(vm config.VM, notice packet.IdleQuery) {
 	notice.Key = getKey(vm)
-	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindSilence, RequestedAt: f.Now, Silence: notice})
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindIdleQuery, RequestedAt: f.Now, IdleQuery: notice})
 }
 
 func TestNoticeReplacesLostRefusal(t *testing.T) {
 	f, vm := newManagedFixture(t)
-	f.deliverVerdict(vm, 10, 10, true)
-	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere, IsDenied: true})
+	f.deliverAck(vm, 10, 10, true)
+	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationHere, IsDenied: true})
 	f.expectState(vm, node.VMRefused)
-	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere})
+	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationHere})
 	f.expectState(vm, node.VMDurable)
 }
 
@@ -30,19 +30,19 @@ func TestRestoredEmulatedVMClaimsNothingBeforeNotice(t *testing.T) {
 	const downtime = time.Minute
 	for claimAge, expected := range map[time.Duration]node.VMState{downtime / 2: node.VMSuperseded, 2 * downtime: node.VMPending} {
 		f, vm := newFixture(t, nil), makeVM(1, false)
-		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-downtime)}))
 		isAnswered := func() bool {
 			f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{}, vm.MAC, vm.IP))
 			f.RunFor(time.Second)
 			return slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool {
-				return output.Kind == packet.KindLinkFrame && (output.Presence.SeenAt != 0 || isProbeReply(output.Frame))
+				return output.Kind == packet.KindLinkFrame && (output.LastSeen.SeenAt != 0 || isProbeReply(output.Frame))
 			})
 		}
 		if isAnswered() {
 			t.Error("the VM has sent a frame that claims its address, expected none before a notice")
 		}
-		f.deliverNotice(vm, packet.Silence{Location: packet.LocationElsewhere, Duration: claimAge})
+		f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationElsewhere, Duration: claimAge})
 		if f.expectState(vm, expected); isAnswered() != (expected == node.VMPending) {
 			t.Errorf("after another rack's claim of %v ago, the %s VM answers wrongly", claimAge, expected)
 		}
@@ -52,12 +52,12 @@ func TestRestoredEmulatedVMClaimsNothingBeforeNotice(t *testing.T) {
 func TestRestoredEmulatedVMAnswersGuestWithoutClaim(t *testing.T) {
 	f, vm, requester := newFixture(t, nil), makeVM(1, false), makeVM(2, false)
 	for _, link := range f.Links {
-		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 	}
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true}))
 	f.takeKind(packet.KindLinkFrame)
 	f.deliverFrame(0, testVNI, packet.AppendARPRequest(nil, requester.MAC, requester.IP, vm.IP))
-	if replies := f.takeKind(packet.KindLinkFrame); len(replies) != 1 || packet.GetDestination(replies[0].Frame) != requester.MAC || replies[0].Presence.SeenAt != 0 {
+	if replies := f.takeKind(packet.KindLinkFrame); len(replies) != 1 || packet.GetDestination(replies[0].Frame) != requester.MAC || replies[0].LastSeen.SeenAt != 0 {
 		t.Errorf("the VM has sent %+v, expected one reply without a date", replies)
 	}
 }
@@ -74,9 +74,9 @@ func TestInactiveVMKeepsPendingDeletion(t *testing.T) {
 func TestDeletionAdoptsUnsavedRevision(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
-	rejection := f.newVerdict(vm, 10, 10, false)
+	rejection := f.newAck(vm, 10, 10, false)
 	rejection.WinningRevision, rejection.IsDeleted = rejection.Revision+7, false
-	f.deliverVerdicts(rejection)
+	f.deliverAcks(rejection)
 	if actual := f.expectOutputs(0, "0s #10 deleted")[0].Announcements[0].Revision; actual != rejection.WinningRevision {
 		t.Errorf("the deletion has the revision %d, expected %d", actual, rejection.WinningRevision)
 	}
@@ -108,56 +108,56 @@ func TestSharedIPKeepsAnOwnerUntilTheLastLeaves(t *testing.T) {
 func TestRestoredManagedVMIsSupersededAfterAcceptance(t *testing.T) {
 	f, vm := newFixture(t, nil), makeVM(1, true)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 10, IsRestored: true}))
-	f.deliverVerdict(vm, 10, 10, true)
-	f.deliverVerdict(vm, 10, 11, false)
+	f.deliverAck(vm, 10, 10, true)
+	f.deliverAck(vm, 10, 11, false)
 	f.expectState(vm, node.VMSuperseded)
 }
 
 func TestRestoredUnmanagedVMIsSupersededAfterVerification(t *testing.T) {
 	f, vm := newFixture(t, nil), makeVM(1, false)
-	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-time.Minute)}))
-	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere})
+	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationHere})
 	f.RunFor(time.Second)
-	f.deliverNotice(vm, packet.Silence{Location: packet.LocationElsewhere, Duration: 10 * time.Second})
+	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationElsewhere, Duration: 10 * time.Second})
 	f.expectState(vm, node.VMSuperseded)
 }
 
 func TestRestoredManagedVMCompetesWithADuplicate(t *testing.T) {
 	f, vm := newFixture(t, nil), makeVM(1, true)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 10, IsRestored: true}))
-	f.deliverVerdict(vm, 10, 10, true)
-	rejection := f.newVerdict(vm, 10, 10, false)
+	f.deliverAck(vm, 10, 10, true)
+	rejection := f.newAck(vm, 10, 10, false)
 	rejection.IsElsewhere = true
-	f.deliverVerdicts(rejection)
+	f.deliverAcks(rejection)
 	f.expectState(vm, node.VMPending)
 }
 
 func TestRestoredUnmanagedVMCompetesWithADuplicate(t *testing.T) {
 	f, vm := newFixture(t, nil), makeVM(1, false)
-	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-time.Minute)}))
-	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere})
+	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationHere})
 	f.RunFor(time.Second)
-	f.deliverNotice(vm, packet.Silence{Location: packet.LocationElsewhere, Duration: time.Millisecond})
+	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationElsewhere, Duration: time.Millisecond})
 	f.expectState(vm, node.VMPending)
 }
 
 func TestRestoredUnmanagedVMKeepsItsRecord(t *testing.T) {
 	f, vm := newFixture(t, nil), makeVM(1, false)
 	for _, link := range f.Links {
-		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 	}
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-time.Minute)}))
-	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere})
+	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationHere})
 	f.RunFor(time.Second)
 	frames := f.takeKind(packet.KindLinkFrame)
-	if len(frames) == 0 || slices.ContainsFunc(frames, func(output racktest.Output) bool { return output.Presence.Stay < time.Hour }) {
-		t.Errorf("the VM has sent %+v, expected frames whose stay covers its record after a jump of fabric time", frames)
+	if len(frames) == 0 || slices.ContainsFunc(frames, func(output racktest.Output) bool { return output.LastSeen.LocationEpoch < time.Hour }) {
+		t.Errorf("the VM has sent %+v, expected frames whose location epoch covers its record after a jump of fabric time", frames)
 	}
 }
 
-func TestRestoredManagedVMOutranksHigherNumberOfEarlierStay(t *testing.T) {
+func TestRestoredManagedVMOutranksHigherNumberOfEarlierLocationEpoch(t *testing.T) {
 	arrivedAt := racktest.WallClock.Add(-time.Minute)
 	// The revision 6 is derived from the number 5, and is no time.
 	for winningRevision, expected := range map[fabric.Timestamp]node.VMState{
@@ -165,18 +165,18 @@ func TestRestoredManagedVMOutranksHigherNumberOfEarlierStay(t *testing.T) {
 	} {
 		f, vm := newFixture(t, nil), makeVM(1, true)
 		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1, Revision: arrivedAt, IsRestored: true}))
-		rejection := f.newVerdict(vm, 1, 5, false)
+		rejection := f.newAck(vm, 1, 5, false)
 		rejection.WinningRevision, rejection.IsElsewhere = winningRevision, true
-		f.deliverVerdicts(rejection)
+		f.deliverAcks(rejection)
 		f.expectState(vm, expected)
 	}
 }
 
-func TestUnlistedVMYieldsToLaterStay(t *testing.T) {
+func TestUnlistedVMYieldsToLaterLocationEpoch(t *testing.T) {
 	for isUnlisted, expected := range map[bool]node.VMState{false: node.VMPending, true: node.VMSuperseded} {
 		f, vm := newManagedFixture(t)
 		f.host.SetUnlisted(testRack, getKey(vm), isUnlisted)
-		f.deliverVerdict(vm, 10, 11, false)
+		f.deliverAck(vm, 10, 11, false)
 		f.expectState(vm, expected)
 	}
 }
@@ -184,7 +184,7 @@ func TestUnlistedVMYieldsToLaterStay(t *testing.T) {
 func TestRestoredVMDatesNoFrameBetweenProbeAndNotice(t *testing.T) {
 	f, vm := newFixture(t, nil), makeVM(1, false)
 	for _, link := range f.Links {
-		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 	}
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-time.Minute)}))
 	rack := f.host.racksByID[testRack]
@@ -192,42 +192,42 @@ func TestRestoredVMDatesNoFrameBetweenProbeAndNotice(t *testing.T) {
 	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, IsSuperseded: true, Frame: packet.AppendProbe(nil, packet.Probe{}, vm.MAC, vm.IP)})
 	for _, expected := range []bool{false, true} {
 		f.RunFor(time.Second)
-		if actual := slices.ContainsFunc(f.takeKind(packet.KindLinkFrame), func(output racktest.Output) bool { return output.Presence.SeenAt != 0 }); actual != expected {
+		if actual := slices.ContainsFunc(f.takeKind(packet.KindLinkFrame), func(output racktest.Output) bool { return output.LastSeen.SeenAt != 0 }); actual != expected {
 			t.Errorf("a frame has a date: %t, expected %t", actual, expected)
 		}
-		f.deliverNotice(vm, packet.Silence{Location: packet.LocationAbsent})
+		f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationAbsent})
 	}
 }
 
-func TestRevisionForAnUnknownAddressDatesNoRestoredStay(t *testing.T) {
+func TestRevisionForAnUnknownAddressDatesNoRestoredLocationEpoch(t *testing.T) {
 	arrivedAt := racktest.WallClock.Add(-time.Minute)
 	f, vm := newFixture(t, nil), makeVM(1, true)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1, Revision: arrivedAt, IsRestored: true}))
-	unknown := f.newVerdict(vm, 1, 1, false)
+	unknown := f.newAck(vm, 1, 1, false)
 	unknown.WinningRevision, unknown.IsElsewhere, unknown.IsDeleted = arrivedAt, false, false
-	f.deliverVerdicts(unknown)
+	f.deliverAcks(unknown)
 	f.expectState(vm, node.VMPending)
-	rejection := f.newVerdict(vm, 1, 2, false)
+	rejection := f.newAck(vm, 1, 2, false)
 	rejection.WinningRevision, rejection.IsElsewhere = arrivedAt.Add(time.Second), true
-	f.deliverVerdicts(rejection)
+	f.deliverAcks(rejection)
 	f.expectState(vm, node.VMSuperseded)
 }
 
-func TestSecondRestartKeepsTimeOfRestoredStay(t *testing.T) {
+func TestSecondRestartKeepsTimeOfRestoredLocationEpoch(t *testing.T) {
 	arrivedAt, vm := racktest.WallClock.Add(-time.Minute), makeVM(1, true)
 	for sequence, revision := range map[fabric.Sequence]fabric.Timestamp{1: arrivedAt, fabric.Sequence(arrivedAt): 0} {
 		f := newFixture(t, nil)
 		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: sequence, Revision: revision, IsRestored: true}))
-		f.deliverVerdicts(packet.Verdict{Key: getKey(vm), Sequence: sequence, Revision: revision, WinningSequence: sequence, WinningRevision: revision})
+		f.deliverAcks(packet.Ack{Key: getKey(vm), Sequence: sequence, Revision: revision, WinningSequence: sequence, WinningRevision: revision})
 		saved, err := f.host.GetVM(testRack, getKey(vm))
 		if f.requireNoError(err); saved.Revision < racktest.WallClock {
 			t.Fatalf("the saved revision is %d, expected the announced one, which is at least %d", saved.Revision, racktest.WallClock)
 		}
 		f = newFixture(t, nil)
-		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: sequence, Revision: saved.Revision, StayTimes: saved.StayTimes, IsRestored: true}))
-		rejection := f.newVerdict(vm, sequence, sequence+1, false)
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: sequence, Revision: saved.Revision, LocationEpochTimes: saved.LocationEpochTimes, IsRestored: true}))
+		rejection := f.newAck(vm, sequence, sequence+1, false)
 		rejection.WinningRevision, rejection.IsElsewhere = arrivedAt.Add(time.Second), true
-		f.deliverVerdicts(rejection)
+		f.deliverAcks(rejection)
 		f.expectState(vm, node.VMSuperseded)
 	}
 }
@@ -250,14 +250,14 @@ func TestRepeatedActivationOutranksOnlyTombstoneOfEarlierClaim(t *testing.T) {
 			f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1}))
 			f.RunFor(2 * time.Second)
 			f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
-			activatedAt := f.host.GetStayRevision(f.Now, testRack, 1)
+			activatedAt := f.host.GetLocationEpochRevision(f.Now, testRack, 1)
 			saved, err := f.host.GetVM(testRack, getKey(vm))
 			f.requireNoError(err)
 			f = newFixture(t, nil)
-			f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1, Revision: saved.Revision, StayTimes: saved.StayTimes, IsRestored: true}))
-			rejection := f.newVerdict(vm, 1, test.sequence, false)
+			f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1, Revision: saved.Revision, LocationEpochTimes: saved.LocationEpochTimes, IsRestored: true}))
+			rejection := f.newAck(vm, 1, test.sequence, false)
 			rejection.WinningRevision, rejection.IsElsewhere, rejection.IsDeleted = activatedAt.Add(-test.claimAge), true, test.isDeleted
-			f.deliverVerdicts(rejection)
+			f.deliverAcks(rejection)
 			f.expectState(vm, test.expected)
 		})
 	}

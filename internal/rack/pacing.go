@@ -57,7 +57,7 @@ func (host *Host) isCongested(now fabric.Instant) bool {
 		for index := range host.racks[rackIndex].links {
 			link := &host.racks[rackIndex].links[index]
 			linkCount++
-			if silence := now.Sub(link.heardAt); link.hasCarrier && silence > host.bfdInterval*3/2 && silence < learningTime {
+			if idleTime := now.Sub(link.heardAt); link.hasCarrier && idleTime > host.bfdInterval*3/2 && idleTime < learningTime {
 				overdueCount++
 			}
 		}

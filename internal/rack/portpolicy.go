@@ -48,7 +48,7 @@ func (host *Host) releaseForbiddenMACs(rack *rack, port *attachedPort) {
 	for _, mac := range port.listedMACs {
 		key := fabric.Key{VNI: port.key.VNI, MAC: mac}
 		if holder := rack.ports.byKey[key]; holder != nil && !holder.getMACs().Contains(mac) {
-			rack.releaseFloatingMAC(key)
+			rack.releaseVirtualMAC(key)
 			host.observeChange(rack.id, holder.key)
 		}
 	}
@@ -66,7 +66,7 @@ func (counters *Counters) countPortDrop(port *attachedPort, reason portpolicy.Re
 	}
 }
 
-// UpdatePort gives the port of a hosted VM the IP, MACs and Policy of settings, which ValidateArrival has accepted. Its stay continues.
+// UpdatePort gives the port of a hosted VM the IP, MACs and Policy of settings, which ValidateArrival has accepted. Its location epoch continues.
 func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arrival) error {
 	key := fabric.Key{VNI: settings.VNI, MAC: settings.MAC}
 	rack, index, err := host.findVM(id, key)
@@ -79,9 +79,9 @@ func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arr
 		entry.senderIP = 0
 	}
 	isRemoved := func(mac fabric.MAC) bool { return mac != key.MAC && !slices.Contains(settings.MACs, mac) }
-	for _, mac := range slices.Clone(port.floatingMACs) {
+	for _, mac := range slices.Clone(port.virtualMACs) {
 		if isRemoved(mac) && (slices.Contains(port.listedMACs, mac) || settings.Policy.IsRestrictive()) {
-			rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: mac})
+			rack.releaseVirtualMAC(fabric.Key{VNI: key.VNI, MAC: mac})
 		}
 	}
 	rack.endBackups(port, isRemoved)
@@ -89,9 +89,9 @@ func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arr
 	port.probeTargets = slices.DeleteFunc(port.probeTargets, func(target packet.ProbeTarget) bool { return isRemoved(target.MAC) })
 	previous := port.listedMACs
 	if port.setSettings(settings); entry.activity == activityActive && slices.ContainsFunc(settings.MACs, func(mac fabric.MAC) bool { return !slices.Contains(previous, mac) }) {
-		host.announceFloatingMACs(now, rack, port)
+		host.announceVirtualMACs(now, rack, port)
 	}
-	// announceFloatingMACs may have moved the entries.
+	// announceVirtualMACs may have moved the entries.
 	if entry = &rack.vms.entries[index]; entry.isAccepted {
 		host.claimDeclaredIPs(now, rack, entry)
 	}

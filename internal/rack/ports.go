@@ -20,10 +20,10 @@ type attachedPort struct {
 	device Port
 	// key is the port's own address.
 	key fabric.Key
-	// listedMACs is Arrival.MACs, and allowedMACs adds Arrival.VirtualMACs. floatingMACs holds the further MACs that the port has now.
-	listedMACs, allowedMACs, floatingMACs []fabric.MAC
-	policy                                portpolicy.Policy
-	drops                                 portpolicy.Drops
+	// listedMACs is Arrival.MACs, and allowedMACs adds Arrival.VirtualMACs. virtualMACs holds the further MACs that the port has now.
+	listedMACs, allowedMACs, virtualMACs []fabric.MAC
+	policy                               portpolicy.Policy
+	drops                                portpolicy.Drops
 	// backup is another port that lists key.MAC and has sent from it last, or nil.
 	backup *attachedPort
 	// lentVM is the inactive or failed VM of the port while backup uses its entry, or nil.
@@ -40,15 +40,15 @@ type attachedPort struct {
 	// migratedAt is when the guest last came from another rack, or zero.
 	migratedAt fabric.Instant
 	// supersededAt is when an address of the port last became inactive.
-	supersededAt fabric.Instant
-	prober       guestProber
-	declared     declaredProbes
-	oversize     mtu.SenderLimits
+	supersededAt  fabric.Instant
+	neighborCache guestProber
+	declared      declaredProbes
+	oversize      mtu.SenderLimits
 }
 
 // portTable holds the ports of one rack.
 type portTable struct {
-	// byKey has each port under its own address and under its floating MACs.
+	// byKey has each port under its own address and under its virtual MACs.
 	byKey map[fabric.Key]*attachedPort
 	byVNI map[fabric.VNI][]*attachedPort
 	scan  declarationScan
@@ -62,7 +62,7 @@ func (ports *portTable) add(port *attachedPort) {
 	ports.scan.queue = append(ports.scan.queue, port)
 }
 
-// removePort ends the use of key by a port. If that is the port's own address, its floating MACs go too.
+// removePort ends the use of key by a port. If that is the port's own address, its virtual MACs go too.
 func (rack *rack) removePort(key fabric.Key) {
 	ports := &rack.ports
 	port := ports.byKey[key]
@@ -70,11 +70,11 @@ func (rack *rack) removePort(key fabric.Key) {
 		return
 	}
 	if delete(ports.byKey, key); key != port.key {
-		port.floatingMACs = slices.DeleteFunc(port.floatingMACs, func(mac fabric.MAC) bool { return mac == key.MAC })
+		port.virtualMACs = slices.DeleteFunc(port.virtualMACs, func(mac fabric.MAC) bool { return mac == key.MAC })
 		return
 	}
-	for _, mac := range slices.Clone(port.floatingMACs) {
-		rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: mac})
+	for _, mac := range slices.Clone(port.virtualMACs) {
+		rack.releaseVirtualMAC(fabric.Key{VNI: key.VNI, MAC: mac})
 	}
 	rack.endBackups(port, port.getMACs().Contains)
 	if ports.byVNI[key.VNI] = slices.DeleteFunc(ports.byVNI[key.VNI], func(other *attachedPort) bool { return other == port }); len(ports.byVNI[key.VNI]) == 0 {
@@ -129,7 +129,7 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		host.deliverLocally(now, now, rack, key.VNI, port, target, frame)
 	}
 	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
-		host.suggestFloatingMAC(now, rack, port, mac)
+		host.suggestVirtualMAC(now, rack, port, mac)
 	}
 }
 

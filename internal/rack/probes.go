@@ -49,11 +49,11 @@ type guestProber struct {
 }
 
 func (port *attachedPort) addProbe(probe openProbe) {
-	prober := &port.prober
-	if len(prober.open) >= maxOpenProbes+openProbesPerDeclaredIP*len(port.policy.IPs) {
-		prober.open = slices.Delete(prober.open, 0, 1)
+	neighborCache := &port.neighborCache
+	if len(neighborCache.open) >= maxOpenProbes+openProbesPerDeclaredIP*len(port.policy.IPs) {
+		neighborCache.open = slices.Delete(neighborCache.open, 0, 1)
 	}
-	prober.open = append(prober.open, probe)
+	neighborCache.open = append(neighborCache.open, probe)
 }
 
 // isProbeReply also recognizes the answer to packet.AppendSelfProbe.
@@ -79,7 +79,7 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	port := rack.ports.byKey[target.key]
 	if port == nil {
 		if isSuperseded && target.canBeSuperseded() && target.isAccepted && !target.isManaged {
-			// Any dated frame would take the address back. The notice with the next probe tells which stay is the later one.
+			// Any dated frame would take the address back. The notice with the next probe tells which location epoch is the later one.
 			target.awaitsNotice = true
 			return
 		}
@@ -95,9 +95,9 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 		host.supersedeVM(now, rack, target)
 	}
 	if nd, isND := packet.DecodeND(frame); target.announcement != 0 && isND {
-		port.prober.recordProbedIP(destination, nd.TargetIP)
+		port.neighborCache.recordProbedIP(destination, nd.TargetIP)
 	} else if target.announcement != 0 {
-		port.prober.recordProbedIP(destination, request.TargetIP.ToIP())
+		port.neighborCache.recordProbedIP(destination, request.TargetIP.ToIP())
 	}
 	if isARP {
 		host.probeGuest(now, rack, port, target, &request)
@@ -123,7 +123,7 @@ func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, reque
 		if isActive(port.key.MAC) {
 			host.writeProbe(now, port, port.key.MAC, request)
 		}
-		if slices.ContainsFunc(port.floatingMACs, func(mac fabric.MAC) bool { return packet.IsVRRPMAC(mac) && isActive(mac) }) {
+		if slices.ContainsFunc(port.virtualMACs, func(mac fabric.MAC) bool { return packet.IsVRRPMAC(mac) && isActive(mac) }) {
 			host.frame = packet.AppendARPRequest(host.frame[:0], request.SenderMAC, request.SenderIP, request.TargetIP)
 			host.writeToPort(port, host.frame)
 		}
@@ -176,7 +176,7 @@ func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort,
 		}
 	}
 	if request.TargetMAC == 0 && target.seenAt < now {
-		rack.vms.silences.recordProbe(now, target.key)
+		rack.vms.idleTimes.recordProbe(now, target.key)
 	}
 	if isRetry := target.unansweredProbeCount > 0; request.TargetMAC == 0 && (request.TargetIP == 0 || isRetry) {
 		host.writeTargetProbes(port, port.listProbeTargets(target.key.MAC), isRetry)
@@ -209,11 +209,11 @@ func (host *Host) probeOwner(now fabric.Instant, port *attachedPort, owner *vm) 
 
 // writeProbe adds the original form of request if the guest has left an earlier probe for that IP unanswered.
 func (host *Host) writeProbe(now fabric.Instant, port *attachedPort, target fabric.MAC, request *packet.ARP) {
-	prober := &port.prober
-	isRetry := slices.ContainsFunc(prober.open, func(probe openProbe) bool { return probe.isFor(target, request.TargetIP) })
+	neighborCache := &port.neighborCache
+	isRetry := slices.ContainsFunc(neighborCache.open, func(probe openProbe) bool { return probe.isFor(target, request.TargetIP) })
 	port.addProbe(openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
 	if request.TargetIP != 0 {
-		host.writeARPProbes(port, target, packet.VLANTags{}, request, isRetry || prober.ignoresSelfProbes)
+		host.writeARPProbes(port, target, packet.VLANTags{}, request, isRetry || neighborCache.ignoresSelfProbes)
 	}
 }
 
@@ -242,7 +242,7 @@ func (port *attachedPort) isFailback(entry *vm, frame []byte) bool {
 	case !isVRRP && claim.IP.ToIPv4() == 0:
 		return slices.Contains(port.probeTargets, packet.ProbeTarget{MAC: entry.key.MAC, IP: claim.IP})
 	}
-	return slices.ContainsFunc(port.prober.open, func(probe openProbe) bool {
+	return slices.ContainsFunc(port.neighborCache.open, func(probe openProbe) bool {
 		ip := probe.request.TargetIP
 		return probe.awaitsFrame && probe.target == entry.key.MAC && ip != 0 && (isVRRP || ip == claim.IP.ToIPv4())
 	})
@@ -265,7 +265,7 @@ func (host *Host) verifySenderIP(now fabric.Instant, rack *rack, entry *vm) {
 	host.frame = packet.AppendProbe(host.frame[:0], packet.Probe{}, entry.key.MAC, entry.senderIP)
 	request, _ := packet.DecodeARP(host.frame)
 	port.addProbe(openProbe{request: request, target: entry.key.MAC, sentAt: now, isFromRack: true})
-	host.writeARPProbes(port, entry.key.MAC, packet.VLANTags{}, &request, port.prober.ignoresSelfProbes)
+	host.writeARPProbes(port, entry.key.MAC, packet.VLANTags{}, &request, port.neighborCache.ignoresSelfProbes)
 }
 
 func (probe *openProbe) isFor(target fabric.MAC, ip fabric.IPv4) bool {
@@ -274,18 +274,18 @@ func (probe *openProbe) isFor(target fabric.MAC, ip fabric.IPv4) bool {
 
 // answerProbes sends the replies that frame, from source, stands for. It reports whether frame has no other use.
 func (host *Host) answerProbes(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) (isConsumed bool) {
-	prober := &port.prober
-	if len(prober.open) == 0 {
+	neighborCache := &port.neighborCache
+	if len(neighborCache.open) == 0 {
 		return frame != nil && packet.GetDestination(frame) == source.key.MAC
 	}
 	reply, _ := packet.DecodeARP(frame)
 	isAnswer := reply.Operation == packet.ARPReply && reply.SenderMAC == source.key.MAC && isProbeReply(frame)
 	isIPVerified := false
-	prober.open = slices.DeleteFunc(prober.open, func(probe openProbe) bool {
+	neighborCache.open = slices.DeleteFunc(neighborCache.open, func(probe openProbe) bool {
 		if !isAnswer || !probe.isFor(source.key.MAC, reply.SenderIP) {
 			return !probe.awaitsFrame && now.Sub(probe.sentAt) > probeLifetime
 		}
-		isConsumed, prober.ignoresSelfProbes = true, prober.ignoresSelfProbes || reply.TargetMAC != source.key.MAC
+		isConsumed, neighborCache.ignoresSelfProbes = true, neighborCache.ignoresSelfProbes || reply.TargetMAC != source.key.MAC
 		if probe.isFromRack {
 			isIPVerified = true
 		} else {
@@ -296,8 +296,8 @@ func (host *Host) answerProbes(now fabric.Instant, rack *rack, port *attachedPor
 	if isIPVerified {
 		host.sendRARP(now, rack, source, reply.SenderIP)
 	}
-	for index := range prober.open {
-		if probe := &prober.open[index]; probe.awaitsFrame && probe.target == source.key.MAC {
+	for index := range neighborCache.open {
+		if probe := &neighborCache.open[index]; probe.awaitsFrame && probe.target == source.key.MAC {
 			request := probe.request
 			probe.awaitsFrame, request.TargetIP = false, source.getRecentIP(now)
 			host.sendProbeReply(now, rack, source, request)

@@ -13,8 +13,8 @@ func TestRenumberedGuestIsNotSuperseded(t *testing.T) {
 	f.RunFor(100 * time.Millisecond)
 	_, entry := f.host.racks[0].vms.findHosted(getKey(vm))
 	revision := entry.revision
-	rejection := packet.Verdict{Key: getKey(vm), Sequence: 1, Revision: revision, WinningSequence: 5, WinningRevision: 1, IsElsewhere: true}
-	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{packet.NewRenumbering(getKey(vm), 5), rejection}})
+	rejection := packet.Ack{Key: getKey(vm), Sequence: 1, Revision: revision, WinningSequence: 5, WinningRevision: 1, IsElsewhere: true}
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindAcks, Acks: []packet.Ack{packet.NewRenumbering(getKey(vm), 5), rejection}})
 	if entry.activity != activityActive || entry.sequence != 5 || entry.revision != revision {
 		t.Errorf("the VM has activity %d and version %d, %d, expected an active one with 5, %d", entry.activity, entry.sequence, entry.revision, revision)
 	}

@@ -15,18 +15,18 @@ func (host *Host) GetDefaultSequence(now fabric.Instant) fabric.Sequence {
 	return host.readWallClock(now)
 }
 
-// GetStayRevision returns the VMStatus.Revision of a managed VM with sequence whose stay in rack id begins now.
-func (host *Host) GetStayRevision(now fabric.Instant, id fabric.RackID, sequence fabric.Sequence) fabric.Timestamp {
+// GetLocationEpochRevision returns the VMStatus.Revision of a managed VM with sequence whose location epoch in rack id begins now.
+func (host *Host) GetLocationEpochRevision(now fabric.Instant, id fabric.RackID, sequence fabric.Sequence) fabric.Timestamp {
 	if rack := host.racksByID[id]; rack != nil {
 		return host.getFirstRevision(now, rack, sequence)
 	}
 	return 0
 }
 
-// GetActivationRevision is GetStayRevision for the activation of the inactive or superseded VM with key. It follows FixSequence.
+// GetActivationRevision is GetLocationEpochRevision for the activation of the inactive or superseded VM with key. It follows FixSequence.
 func (host *Host) GetActivationRevision(now fabric.Instant, id fabric.RackID, key fabric.Key) fabric.Timestamp {
 	if rack, index, err := host.findVM(id, key); err == nil {
-		return host.getStayRevision(now, rack, &rack.vms.entries[index])
+		return host.getLocationEpochRevision(now, rack, &rack.vms.entries[index])
 	}
 	return 0
 }
@@ -49,7 +49,7 @@ func (host *Host) IsActivatingFrame(id fabric.RackID, key fabric.Key, frame []by
 }
 
 // IsDeletionPending reports whether a later process must announce the deletion of the VM with key in rack id: no switch has
-// answered it, or a partition may hide the stay from which the VM had returned.
+// answered it, or a partition may hide the location epoch from which the VM had returned.
 func (host *Host) IsDeletionPending(id fabric.RackID, key fabric.Key) bool {
 	rack := host.racksByID[id]
 	if rack == nil {
@@ -59,20 +59,20 @@ func (host *Host) IsDeletionPending(id fabric.RackID, key fabric.Key) bool {
 	return isFound && (!rack.vms.entries[index].isRetained || rack.vms.entries[index].claim != claimOrdinary)
 }
 
-// HasSilence reports whether rack id still keeps for its switches when the VM with key has left.
-func (host *Host) HasSilence(now fabric.Instant, id fabric.RackID, key fabric.Key) bool {
+// HasIdleTime reports whether rack id still keeps for its switches when the VM with key has left.
+func (host *Host) HasIdleTime(now fabric.Instant, id fabric.RackID, key fabric.Key) bool {
 	rack := host.racksByID[id]
 	if rack == nil {
 		return false
 	}
 	rack.dateDepartures(now)
-	current, isKnown := rack.vms.silences.byKey[key]
-	return isKnown && now.Sub(current.usedAt) <= silenceRetention
+	current, isKnown := rack.vms.idleTimes.byKey[key]
+	return isKnown && now.Sub(current.usedAt) <= idleTimeRetention
 }
 
-// RestoreSilence records that an earlier process has deleted the unmanaged VM with key, duration ago.
-func (host *Host) RestoreSilence(now fabric.Instant, id fabric.RackID, key fabric.Key, duration time.Duration) {
+// RestoreIdleTime records that an earlier process has deleted the unmanaged VM with key, duration ago.
+func (host *Host) RestoreIdleTime(now fabric.Instant, id fabric.RackID, key fabric.Key, duration time.Duration) {
 	if rack := host.racksByID[id]; rack != nil {
-		rack.vms.silences.byKey[key] = silence{since: now.Add(-max(duration, 0)), usedAt: now}
+		rack.vms.idleTimes.byKey[key] = idleTime{since: now.Add(-max(duration, 0)), usedAt: now}
 	}
 }

@@ -21,8 +21,8 @@ type VMStatus struct {
 	Sequence fabric.Sequence
 	// Revision is what a later process needs in Arrival.Revision, besides Sequence. It is opaque to the caller.
 	Revision fabric.Timestamp
-	// StayTimes is what a later process needs in Arrival.StayTimes.
-	StayTimes StayTimes
+	// LocationEpochTimes is what a later process needs in Arrival.LocationEpochTimes.
+	LocationEpochTimes LocationEpochTimes
 	// GuestIPs holds the first and the latest IPv4 addresses that the guest of an unmanaged port has used in ARP.
 	GuestIPs []fabric.IPv4
 	// FurtherIPs holds the latest IPv4 address that each further MAC has used in ARP.
@@ -52,7 +52,7 @@ func (host *Host) GetVM(id fabric.RackID, key fabric.Key) (VMStatus, error) {
 	return host.describeVM(rack, &rack.vms.entries[index]), nil
 }
 
-// ListVMs returns the hosted VMs in the order of rack, VNI and MAC, without the floating MACs of their ports.
+// ListVMs returns the hosted VMs in the order of rack, VNI and MAC, without the virtual MACs of their ports.
 func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list []VMStatus) {
 	for rackIndex := range host.racks {
 		rack := &host.racks[rackIndex]
@@ -71,7 +71,7 @@ func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list
 func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	entry = rack.findOwnVM(entry.key)
 	status := VMStatus{VM: config.VM{VNI: entry.key.VNI, MAC: entry.key.MAC, IP: entry.ip, IsManaged: entry.isManaged}, Rack: rack.id}
-	status.HasExpiredDeparture, status.StayTimes = rack.migrations.hasDeparture(entry.key, migrationExpired), entry.getStayTimes()
+	status.HasExpiredDeparture, status.LocationEpochTimes = rack.migrations.hasDeparture(entry.key, migrationExpired), entry.getLocationEpochTimes()
 	if status.Revision = host.getSavedRevision(entry); entry.isManaged {
 		status.Sequence = entry.sequence
 	}

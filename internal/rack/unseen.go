@@ -55,7 +55,7 @@ func (port *attachedPort) listKnownIPs(entry *vm) (ips []fabric.IP) {
 	}
 	addIP(entry.ip.ToIP())
 	addIP(port.furtherIPs[entry.key.MAC].ToIP())
-	for _, ip := range port.prober.probedIPs[entry.key.MAC] {
+	for _, ip := range port.neighborCache.probedIPs[entry.key.MAC] {
 		addIP(ip)
 	}
 	if entry.key == port.key {
@@ -68,17 +68,17 @@ func (port *attachedPort) listKnownIPs(entry *vm) (ips []fabric.IP) {
 }
 
 // recordProbedIP follows a switch's unicast probe of ip at mac. After a migration the rack knows no other IP of the guest.
-func (prober *guestProber) recordProbedIP(mac fabric.MAC, ip fabric.IP) {
-	ips := prober.probedIPs[mac]
+func (neighborCache *guestProber) recordProbedIP(mac fabric.MAC, ip fabric.IP) {
+	ips := neighborCache.probedIPs[mac]
 	if !ip.IsUnicast() || slices.Contains(ips, ip) {
 		return
 	}
-	if prober.probedIPs == nil {
-		prober.probedIPs = map[fabric.MAC][]fabric.IP{}
+	if neighborCache.probedIPs == nil {
+		neighborCache.probedIPs = map[fabric.MAC][]fabric.IP{}
 	}
 	if len(ips) == maxGuestIPs {
 		// The first is that of the route.
 		ips = slices.Delete(ips, 1, 2)
 	}
-	prober.probedIPs[mac] = append(ips, ip)
+	neighborCache.probedIPs[mac] = append(ips, ip)
 }

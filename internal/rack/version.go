@@ -8,12 +8,12 @@ import (
 )
 
 // The version of a managed VM is its sequence number, then its revision. Only the orchestrator raises the sequence
-// number, so whatever a rack does with one stay remains below the next. journal/migration-claims.md has the reasons for these rules.
+// number, so whatever a rack does with one location epoch remains below the next. journal/migration-claims.md has the reasons for these rules.
 
 const (
 	// maxSequenceSkew is the difference of two racks' clocks that misorders no migration. A sequence number dates its claim
 	// without a revision only if it is this close to the wall clock, and that is within clock.MaxHoldoverDelay of fabric time.
-	maxSequenceSkew = minPortStay / 2
+	maxSequenceSkew = minPortLocationEpoch / 2
 	// challengeOffset marks a challenge: a version this far above another rack's, from a rack that cannot tell whether that
 	// stay has ended. If the other rack still hosts it, that goes above the challenge, and the challenger yields.
 	challengeOffset = time.Microsecond
@@ -34,23 +34,23 @@ const (
 	claimContested
 )
 
-// version is what orders the stay of a managed VM among those in other racks.
+// version is what orders the location epoch of a managed VM among those in other racks.
 type version struct {
 	sequence fabric.Sequence
 	revision fabric.Timestamp
 	// claimedAt is the time of the reclaim or the cancellation, unless claim is claimOrdinary.
 	claimedAt fabric.Timestamp
-	// restoredRevision is the revision at the first restart in this stay. A later one may only date a switch's request for the address.
+	// restoredRevision is the revision at the first restart in this location epoch. A later one may only date a switch's request for the address.
 	restoredRevision fabric.Timestamp
-	// confirmedAt and abortedSequence are those of StayTimes.
+	// confirmedAt and abortedSequence are those of LocationEpochTimes.
 	confirmedAt     fabric.Timestamp
 	abortedSequence fabric.Sequence
 	claim           claimState
 }
 
-// StayTimes has what a later process needs of a managed VM's version, besides its number and revision. Each field may be zero.
-type StayTimes struct {
-	// RestoredRevision is the revision of a VM without a port at the first restart in this stay, if the rack has changed that since.
+// LocationEpochTimes has what a later process needs of a managed VM's version, besides its number and revision. Each field may be zero.
+type LocationEpochTimes struct {
+	// RestoredRevision is the revision of a VM without a port at the first restart in this location epoch, if the rack has changed that since.
 	RestoredRevision fabric.Timestamp `json:"restored_revision,omitempty"`
 	// ConfirmedAt is the time of the last ActivateVM of a VM without a port that made no claim, because the VM was active.
 	ConfirmedAt fabric.Timestamp `json:"confirmed_at,omitempty"`
@@ -69,7 +69,7 @@ func (v *version) beginClaim(state claimState, fabricTime fabric.Timestamp) {
 }
 
 // restore continues the version of an earlier process. saved is the result of getSavedRevision.
-func (v *version) restore(saved fabric.Timestamp, times StayTimes) {
+func (v *version) restore(saved fabric.Timestamp, times LocationEpochTimes) {
 	if v.revision, v.claim = max(saved, -saved), claimOrdinary; saved < 0 {
 		v.claim, v.claimedAt = claimContested, v.revision
 	}
@@ -97,7 +97,7 @@ func (v *version) recordAcceptance() {
 	}
 }
 
-// recordConflict follows a rejection for another stay.
+// recordConflict follows a rejection for another location epoch.
 func (v *version) recordConflict() {
 	if v.claim == claimCanceled {
 		v.claim = claimContested

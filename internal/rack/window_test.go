@@ -32,7 +32,7 @@ func listAnnounced(outputs []racktest.Output) (keys []fabric.Key) {
 
 func (f *fixture) deliverReceipts(link *racktest.Link, keys ...fabric.Key) {
 	for _, key := range keys {
-		f.Deliver(link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{{Key: key, IsReceipt: true}}})
+		f.Deliver(link, packet.Packet{Kind: packet.KindAcks, Acks: []packet.Ack{{Key: key, IsReceipt: true}}})
 	}
 }
 
@@ -201,7 +201,7 @@ func TestRejectedAnnouncementNeedsNoSlot(t *testing.T) {
 	f.addManagedVMs(testRack, 100, 1, 2*maxWindowLimit)
 	f.RunFor(20 * time.Millisecond)
 	f.TakeOutputs()
-	f.deliverVerdict(rejected, sequence, sequence, false)
+	f.deliverAck(rejected, sequence, sequence, false)
 	if f.RunFor(time.Millisecond); !slices.Contains(listAnnounced(f.TakeOutputs()), getKey(rejected)) {
 		t.Errorf("the correction of %v waits behind the backlog", rejected.MAC)
 	}

@@ -9,15 +9,15 @@ import (
 )
 
 // advanceDialer connects to n, and returns the next deadline.
-func (r *Reflector) advanceDialer(now fabric.Instant, n *neighbor, allowance bfd.Allowance) fabric.Instant {
+func (r *Reflector) advanceDialer(now fabric.Instant, n *neighbor, gracePeriod bfd.GracePeriod) fabric.Instant {
 	attempt := peering.Attempt{Network: r.network, Self: r.config.RouterID, Peer: n.Address}
 	if n.connection != nil {
 		attempt.Connection = &n.connection.Peering
 	}
-	if r.checkError(now, n.connection, n.dialer.WatchAttempt(now, attempt, r.config.BFDInterval, allowance)); n.connection != nil {
+	if r.checkError(now, n.connection, n.dialer.WatchAttempt(now, attempt, r.config.BFDInterval, gracePeriod)); n.connection != nil {
 		return fabric.Never
 	}
-	return n.dialer.Advance(now, r.network, n.Address, allowance.Slack)
+	return n.dialer.Advance(now, r.network, n.Address, gracePeriod.Slack)
 }
 
 // receiveEcho handles the echoes by which a dialer tests a slow handshake, and reports whether payload is one.

@@ -106,7 +106,7 @@ func TestCollectionDeletesTombstonesAndBindingsWithoutOwner(t *testing.T) {
 			f.finishCommit(nil)
 		}
 	}
-	f.raiseFloor(peeringtest.WallClock)
+	f.raiseWatermark(peeringtest.WallClock)
 	f.RunFor(time.Second)
 	slices.SortFunc(deleted, fabric.BindingKey.Compare)
 	if remaining := f.reflector.GetTable(100).Bindings.List(); len(remaining) != 2 || !slices.Equal(deleted, []fabric.BindingKey{withdrawn.BindingKey, orphaned.BindingKey}) {

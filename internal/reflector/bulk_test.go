@@ -43,7 +43,7 @@ func TestPullsRunInTheOrderOfTheirRequestsAndAfterJoins(t *testing.T) {
 
 func TestJoinOvertakesASynchronization(t *testing.T) {
 	const joinedVNI = fabric.VNI(9000)
-	// A serving switch sends no digests for the tenant segments of an added rack, or for those behind the floor.
+	// A serving switch sends no digests for the tenant segments of an added rack, or for those behind the watermark.
 	for name, digests := range map[string][]uint64{"with digests": {1}, "without digests": nil} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -39,13 +39,13 @@ func (f *fixture) resumeSecondSwitch(cursor wire.Cursor) (offered []wire.Segment
 
 func TestResumedCursorSkipsLocationsWhoseTombstoneIsCollected(t *testing.T) {
 	f := newFixture(t)
-	cursor, floor := f.disconnectSecondSwitch(), f.GetFabricTime().Add(5*time.Second)
-	old, recent := newAddress(1, 1, 1, 1), newAddress(1, 2, 1, fabric.Sequence(floor))
+	cursor, watermark := f.disconnectSecondSwitch(), f.GetFabricTime().Add(5*time.Second)
+	old, recent := newAddress(1, 1, 1, 1), newAddress(1, 2, 1, fabric.Sequence(watermark))
 	tombstone := old
 	tombstone.Withdraw(f.GetFabricTime(), false)
 	f.send(f.first, newUpdate(recent, old), newUpdate(tombstone))
 	f.RunFor(5 * time.Second)
-	f.raiseFloor(floor)
+	f.raiseWatermark(watermark)
 	if _, isKnown := f.reflector.GetAddress(old.Key); isKnown {
 		t.Fatal("the tombstone was not collected")
 	}

@@ -44,7 +44,7 @@ func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 	// Writing a whole table takes as much CPU time as pulling it, and nothing is acknowledged before the recovery ends.
 	isBacklogDeferred := !r.recovery.isServing && r.disk.CountUnsaved() > durability.MaxBatchRecords && len(r.topology.Component) > len(r.neighbors)
 	// A restart must find the discarded records again.
-	if r.server.IsRestoring() || isBacklogDeferred || !r.recovery.isServing && r.server.HasSuspects() {
+	if r.server.IsRestoring() || isBacklogDeferred || !r.recovery.isServing && r.server.HasUnverifiedRecords() {
 		return fabric.Never
 	}
 	if dueAt := r.disk.GetDeadline(r.recovery.isServing); now < dueAt {

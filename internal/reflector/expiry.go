@@ -23,7 +23,7 @@ func (t *addressIndex) countPresented() int {
 
 // GetAddressView returns how the reflector presents its records.
 func (r *Reflector) GetAddressView() fabric.AddressView {
-	return fabric.AddressView{Expired: r.addresses.expired, Floor: r.server.GetRetention().Horizon}
+	return fabric.AddressView{Expired: r.addresses.expired, Watermark: r.server.GetRetention().Watermark}
 }
 
 func (link *gatewayLink) GetExpiredRacks() fabric.ExpiredRacks {

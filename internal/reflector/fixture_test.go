@@ -95,11 +95,11 @@ func (f *fixture) introduceSwitch(p *peeringtest.Peer, rack fabric.RackID, intro
 	f.send(p, &wire.Hello{Racks: []fabric.RackID{rack}}, introduction, &wire.FeedMode{IsActive: true}, &wire.Signal{Kind: wire.Ready})
 }
 
-// raiseFloor connects meshPeer, which proves that the table has every tombstone below floor, states floor and disconnects.
-func (f *fixture) raiseFloor(floor fabric.Timestamp) {
+// raiseWatermark connects meshPeer, which proves that the table has every tombstone below watermark, states watermark and disconnects.
+func (f *fixture) raiseWatermark(watermark fabric.Timestamp) {
 	p := f.Connect(meshPeer, wire.RoleReflector)
-	f.send(p, &wire.Progress{VerifiedAt: floor})
-	f.send(p, &wire.Progress{VerifiedAt: floor, Floor: floor})
+	f.send(p, &wire.Progress{VerifiedAt: watermark})
+	f.send(p, &wire.Progress{VerifiedAt: watermark, Watermark: watermark})
 	f.Disconnect(p)
 }
 

@@ -78,7 +78,7 @@ func TestSwitchCannotWriteAnotherRacksRoutes(t *testing.T) {
 
 func TestIncompleteMeshAcceptsOnlyUncollectedCopiesOfAnotherRack(t *testing.T) {
 	f := newFixture(t)
-	f.raiseFloor(5)
+	f.raiseWatermark(5)
 	restored, requested := newAddress(100, 1, 2, 5), recordRequests(f.first)
 	f.send(f.first, newCopy(restored, newAddress(100, 2, 2, 4)), newUpdate(newAddress(100, 3, 2, 5)))
 	status := f.reflector.GetStatus(f.Now)
@@ -86,7 +86,7 @@ func TestIncompleteMeshAcceptsOnlyUncollectedCopiesOfAnotherRack(t *testing.T) {
 		t.Errorf("the other switch received %v, expected %v and one refused route; status %+v", f.second.Addresses, restored, status)
 	}
 	if !slices.Equal(*requested, []fabric.VNI{100}) {
-		t.Errorf("requested %v, expected the tenant segment of the copy below the floor", *requested)
+		t.Errorf("requested %v, expected the tenant segment of the copy below the watermark", *requested)
 	}
 }
 

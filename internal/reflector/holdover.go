@@ -57,7 +57,7 @@ func (r *Reflector) establishClock(now fabric.Instant) {
 	}
 	r.clock.ApplyHoldovers(now, times)
 	if r.clock.IsProvisional() {
-		r.clock.AdvanceTo(now, max(r.disk.GetSavedAt(), r.server.GetRetention().Horizon))
+		r.clock.AdvanceTo(now, max(r.disk.GetSavedAt(), r.server.GetRetention().Watermark))
 	}
 	r.clock.Establish()
 	r.announcedStartLag, r.clockEstablishedAt = r.clock.GetStartLag(), now

@@ -47,7 +47,7 @@ type Status struct {
 	Reasons             node.Reasons     `json:"-"`
 	IsDrained           bool             `json:"drained"`
 	FabricTime          fabric.Timestamp `json:"fabric_time"`
-	Horizon             fabric.Timestamp `json:"collection_horizon"`
+	Watermark           fabric.Timestamp `json:"collection_horizon"`
 	AddressCount        int              `json:"addresses"`
 	TombstoneCount      int              `json:"tombstones"`
 	ReflectorCount      int              `json:"reachable_reflectors"`
@@ -57,7 +57,7 @@ type Status struct {
 	Counters            Counters         `json:"counters"`
 	Standard            rib.Status       `json:"standard"`
 	Gateway             *gateway.Status  `json:"gateway,omitempty"`
-	// CollectionLagSeconds is the age of Horizon. It stays below twice RetentionSeconds while tombstones are collected.
+	// CollectionLagSeconds is the age of Watermark. It stays below twice RetentionSeconds while tombstones are collected.
 	CollectionLagSeconds float64 `json:"collection_lag_s"`
 	RetentionSeconds     float64 `json:"tombstone_retention_s"`
 }
@@ -66,13 +66,13 @@ type Status struct {
 func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	switchCount, _ := slices.BinarySearch(r.topology.Reachable, fabric.FirstSpeakerMarker)
 	status := Status{
-		RouterID: r.config.RouterID, IsServing: r.recovery.isServing, FabricTime: r.clock.Read(now), Horizon: r.server.GetRetention().Horizon,
+		RouterID: r.config.RouterID, IsServing: r.recovery.isServing, FabricTime: r.clock.Read(now), Watermark: r.server.GetRetention().Watermark,
 		AddressCount: r.addresses.countPresented(), ReflectorCount: len(r.topology.Component), SwitchCount: switchCount,
 		UnsavedCount: r.disk.CountUnsaved(), PendingBarrierCount: r.barriers.CountPending(), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
 	}
-	// A new process raises the floor only after a whole retention period.
-	lag := min(time.Duration(status.FabricTime-status.Horizon), now.Sub(r.recovery.startedAt)+r.config.TombstoneRetention)
+	// A new process raises the watermark only after a whole retention period.
+	lag := min(time.Duration(status.FabricTime-status.Watermark), now.Sub(r.recovery.startedAt)+r.config.TombstoneRetention)
 	status.CollectionLagSeconds, status.RetentionSeconds = lag.Seconds(), r.config.TombstoneRetention.Seconds()
 	replicated := r.server.Counters
 	status.Counters.QueueOverflows, status.Counters.Resyncs, status.Counters.BulkRecordsSent = replicated.Overflows, replicated.Reconciliations, replicated.BulkRecordsSent

@@ -8,11 +8,11 @@ import (
 )
 
 // holdRecovery keeps the rounds of a reflector that has lost its table open, while an absent node may have the only copy
-// of a record or know of a collection, and while an old record awaits its verdict.
+// of a record or know of a collection, and while an old record awaits its decision.
 func (r *Reflector) holdRecovery(now fabric.Instant) {
 	v := &r.recovery
 	r.updateIntactness()
-	v.areSwitchesAwaited = !r.hasRecoveredAtFloor() && r.server.MayHaveMissedCollection(now)
+	v.areSwitchesAwaited = !r.hasRecoveredAtWatermark() && r.server.MayHaveMissedCollection(now)
 	r.server.Tracker.RequireSwitches(v.areSwitchesAwaited)
 	// Restarted switches need fabric time to raise their links, which this reflector or another may wait for.
 	isAwaited := func(m *member) bool { return !m.replica.HasEverBeenFlushed() && !m.replica.IsSkipped() }
@@ -23,13 +23,13 @@ func (r *Reflector) holdRecovery(now fabric.Instant) {
 	if !v.isServing {
 		r.server.SetEveryTableLost(now, isLost && r.clock.IsEstablished())
 	}
-	r.server.Tracker.SetHeld(now, r.server.HasSuspects() || isLost && !r.clock.IsEstablished())
+	r.server.Tracker.SetHeld(now, r.server.HasUnverifiedRecords() || isLost && !r.clock.IsEstablished())
 }
 
-// hasRecoveredAtFloor reports whether the table descends from one that has ended every wait under the present floor.
-func (r *Reflector) hasRecoveredAtFloor() bool {
+// hasRecoveredAtWatermark reports whether the table descends from one that has ended every wait under the present watermark.
+func (r *Reflector) hasRecoveredAtWatermark() bool {
 	v := &r.recovery
-	return v.isServing || r.hasServingSource() || v.hasIntactTable && v.servedFloor == r.server.GetRetention().Horizon
+	return v.isServing || r.hasServingSource() || v.hasIntactTable && v.servedWatermark == r.server.GetRetention().Watermark
 }
 
 // isEveryTableLost reports whether the racks may have VMs that no reflector in reach knows. Their switches may have restarted too.

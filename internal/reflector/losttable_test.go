@@ -50,11 +50,11 @@ func TestFirstStartSkipsAnAbsentReflectorAndRecordsItsRecovery(t *testing.T) {
 	}
 }
 
-func TestDiskThatHasServedAtTheFloorSkipsAnAbsentReflector(t *testing.T) {
+func TestDiskThatHasServedAtTheWatermarkSkipsAnAbsentReflector(t *testing.T) {
 	for _, hasServed := range []bool{false, true} {
 		f := newStartingFixture()
-		floor := f.GetFabricTime().Add(-time.Minute)
-		metadata := node.StoreMetadata{Retention: node.Retention{VerifiedAt: floor, Horizon: floor}, SavedAt: floor.Add(-time.Second)}
+		watermark := f.GetFabricTime().Add(-time.Minute)
+		metadata := node.StoreMetadata{Retention: node.Retention{VerifiedAt: watermark, Watermark: watermark}, SavedAt: watermark.Add(-time.Second)}
 		if hasServed {
 			metadata.SavedAt = f.GetFabricTime()
 		}
@@ -63,12 +63,12 @@ func TestDiskThatHasServedAtTheFloorSkipsAnAbsentReflector(t *testing.T) {
 		f.connectSwitch(firstSwitch, 1)
 		f.connectSwitch(secondSwitch, 2)
 		if f.RunFor(2 * config.DefaultRecoveryTimeout); f.isServing() != hasServed {
-			t.Errorf("serving is %t, with a disk that has served at the floor: %t", f.isServing(), hasServed)
+			t.Errorf("serving is %t, with a disk that has served at the watermark: %t", f.isServing(), hasServed)
 		}
 	}
 }
 
-// No node knows a floor, and the switches have restarted: only the time that their racks hold shows that the fabric has run.
+// No node knows a watermark, and the switches have restarted: only the time that their racks hold shows that the fabric has run.
 func TestReflectorAsksForRoutesOnceEveryTableIsLost(t *testing.T) {
 	for _, hasFabricRun := range []bool{false, true} {
 		f := newFixtureWithMesh(nil)

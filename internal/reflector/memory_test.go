@@ -46,7 +46,7 @@ func TestCollectionDeletesUnusedTenantSegments(t *testing.T) {
 	f := newFixture(t)
 	f.send(f.first, &wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: left}, {VNI: subscribed}}}, &wire.Unsubscribe{VNIs: []fabric.VNI{left}},
 		newUpdate(newAddress(hosted, 1, 1, 1)))
-	f.raiseFloor(peeringtest.WallClock)
+	f.raiseWatermark(peeringtest.WallClock)
 	f.RunFor(time.Second)
 	if vnis := f.reflector.server.ListVNIs(); !slices.Equal(vnis, []fabric.VNI{subscribed, hosted}) {
 		t.Errorf("the tenant segments are %v, expected %d and %d", vnis, subscribed, hosted)

@@ -21,10 +21,10 @@ const (
 
 // orphanState finds the links and addresses of third-party racks that no gateway is configured with any more.
 type orphanState struct {
-	// suspectSince has each third-party rack. The value is zero unless it has had a suspect link, or orphaned addresses, since then.
-	suspectSince map[fabric.RackID]fabric.Instant
-	checkAt      fabric.Instant
-	unattached   unattachedState
+	// unverifiedSince has each third-party rack. The value is zero unless it has had an unverified record link, or orphaned addresses, since then.
+	unverifiedSince map[fabric.RackID]fabric.Instant
+	checkAt         fabric.Instant
+	unattached      unattachedState
 }
 
 func isThirdPartyLink(record fabric.Attachment) bool { return record.Endpoint.IsThirdParty() }
@@ -37,11 +37,11 @@ func (o *orphanState) noteAttachment(record *fabric.Attachment) {
 	if !record.Endpoint.IsThirdParty() {
 		return
 	}
-	if o.suspectSince == nil {
-		o.suspectSince = map[fabric.RackID]fabric.Instant{}
+	if o.unverifiedSince == nil {
+		o.unverifiedSince = map[fabric.RackID]fabric.Instant{}
 	}
-	if _, isKnown := o.suspectSince[record.Rack]; !isKnown || !record.IsRemoved {
-		o.suspectSince[record.Rack] = 0
+	if _, isKnown := o.unverifiedSince[record.Rack]; !isKnown || !record.IsRemoved {
+		o.unverifiedSince[record.Rack] = 0
 	}
 }
 
@@ -57,7 +57,7 @@ func (r *Reflector) restoreThirdPartyAttachment(source *peer, record *fabric.Att
 	isOwn := slices.ContainsFunc(r.config.Switches, func(client config.Client) bool {
 		return client.RouterID == record.Switch || slices.Contains(client.Racks, record.Rack)
 	})
-	isFull := len(r.orphans.suspectSince) >= config.MaxListLength || len(r.attachments[record.Rack]) >= maxRestoredMembers
+	isFull := len(r.orphans.unverifiedSince) >= config.MaxListLength || len(r.attachments[record.Rack]) >= maxRestoredMembers
 	if isOwn || isFull || record.Endpoint != fabric.NewThirdPartyEndpoint(record.Switch) {
 		r.counters.RefusedRoutes++
 		return
@@ -69,9 +69,9 @@ func (r *Reflector) isHeard(link fabric.Attachment) bool {
 	return fabric.ContainsSorted(r.topology.Reachable, link.Switch)
 }
 
-// isSuspect reports whether link is a third party's that this reflector's configuration lacks, and either no
+// isUnverified reports whether link is a third party's that this reflector's configuration lacks, and either no
 // reflector hears its VTEP, or this one has that VTEP with other racks.
-func (r *Reflector) isSuspect(link fabric.Attachment) bool {
+func (r *Reflector) isUnverified(link fabric.Attachment) bool {
 	var hasVTEP, hasAttachment bool
 	if r.gateway != nil {
 		hasVTEP, hasAttachment = r.gateway.IsConfigured(link.Rack, link.Switch)
@@ -92,23 +92,23 @@ func (r *Reflector) isOrphaned(rack fabric.RackID) bool {
 func (r *Reflector) withdrawOrphans(now fabric.Instant) {
 	r.expireUnattachedRacks(now)
 	o := &r.orphans
-	if o.suspectSince == nil || now < o.checkAt || !r.recovery.isServing {
+	if o.unverifiedSince == nil || now < o.checkAt || !r.recovery.isServing {
 		return
 	}
 	o.checkAt = now.Add(orphanDelay / 8)
 	budget := orphanBudget
-	for _, rack := range slices.Sorted(maps.Keys(o.suspectSince)) {
+	for _, rack := range slices.Sorted(maps.Keys(o.unverifiedSince)) {
 		if slices.ContainsFunc(r.attachments[rack], func(link fabric.Attachment) bool { return isOwnLink(link) && r.isHeard(link) }) {
 			// A rack is never shared, so its ID has been reused.
 			r.removeLinks(now, rack, isThirdPartyLink)
 		}
-		switch since := o.suspectSince[rack]; {
-		case !r.isMeshComplete() || !slices.ContainsFunc(r.attachments[rack], r.isSuspect) && !r.isOrphaned(rack):
-			o.suspectSince[rack] = 0
+		switch since := o.unverifiedSince[rack]; {
+		case !r.isMeshComplete() || !slices.ContainsFunc(r.attachments[rack], r.isUnverified) && !r.isOrphaned(rack):
+			o.unverifiedSince[rack] = 0
 		case since == 0:
-			o.suspectSince[rack] = now
+			o.unverifiedSince[rack] = now
 		case now.Sub(since) >= orphanDelay && !r.queryGateways(now, rack):
-			if r.removeLinks(now, rack, r.isSuspect); r.isOrphaned(rack) {
+			if r.removeLinks(now, rack, r.isUnverified); r.isOrphaned(rack) {
 				budget = r.withdrawRack(now, rack, budget, false)
 			}
 			if budget <= 0 {
@@ -118,11 +118,11 @@ func (r *Reflector) withdrawOrphans(now fabric.Instant) {
 	}
 }
 
-// queryGateways puts the suspect links of rack that carry traffic on standby, and reports whether there was one. A
+// queryGateways puts the unverified record links of rack that carry traffic on standby, and reports whether there was one. A
 // gateway that has such a link in its configuration, as during a rolling restart, sets it up again at once.
 func (r *Reflector) queryGateways(now fabric.Instant, rack fabric.RackID) (hasQueried bool) {
 	for _, link := range r.attachments[rack] {
-		if r.isSuspect(link) && link.State == fabric.LinkUp && r.isHeard(link) {
+		if r.isUnverified(link) && link.State == fabric.LinkUp && r.isHeard(link) {
 			link.State, link.Sequence, hasQueried = fabric.LinkStandby, max(link.Sequence+1, fabric.Sequence(r.clock.Read(now))), true
 			r.applyAttachment(nil, &link)
 		}

@@ -28,9 +28,9 @@ func (r *Reflector) updateLag(now fabric.Instant, p *peer) {
 // updateSuspicion reports a silent switch of another site as lagging, earlier than its detection by the delay
 // from there. This reflector's record then arrives together with those of the switch's own reflectors, which still
 // decide. It returns the next deadline. A switch that some reflector is already missing gets the whole detection time.
-func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, allowance bfd.Allowance) fabric.Instant {
+func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, gracePeriod bfd.GracePeriod) fabric.Instant {
 	// One lost packet is never enough.
-	maxLead, expiresAt := r.config.BFDInterval*3/4, p.GetSilenceDeadline()
+	maxLead, expiresAt := r.config.BFDInterval*3/4, p.GetIdleDeadline()
 	isSilent := now >= expiresAt.Add(-maxLead)
 	if p.isSuspected && !isSilent {
 		p.isSuspected, r.topology.isLocalStale = false, true
@@ -43,7 +43,7 @@ func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, allowance bfd.A
 	case p.neighbor != nil || !p.isReady || p.isSuspected || p.isOverdue || p.isAbsent:
 		return fabric.Never
 	case isSilent && isMissing && !p.wasMissing:
-		return r.confirmSilence(now, p, allowance)
+		return r.confirmIdleTime(now, p, gracePeriod)
 	case r.isLocal(p) || isSilent && isMissing:
 		return fabric.Never
 	case !isSilent:
@@ -53,17 +53,17 @@ func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, allowance bfd.A
 	switch {
 	case now < dueAt:
 		return dueAt
-	case allowance.HasUnreadInput() || !allowance.HasExpired(now, dueAt):
-		return allowance.GetReviewAt(now, dueAt)
+	case gracePeriod.HasUnreadInput() || !gracePeriod.HasExpired(now, dueAt):
+		return gracePeriod.GetReviewAt(now, dueAt)
 	}
 	p.isSuspected, r.topology.isLocalStale = true, true
 	return fabric.Never
 }
 
-// confirmSilence follows another reflector's detection of the same silence. That one has waited for the host's run
+// confirmIdleTime follows another reflector's detection of the same silence. That one has waited for the host's run
 // queue, which the withdrawals of a wide failure lengthen, so this one does not. It returns the next deadline.
-func (r *Reflector) confirmSilence(now fabric.Instant, p *peer, allowance bfd.Allowance) fabric.Instant {
-	if dueAt := max(p.GetSilenceDeadline().Add(allowance.Slack), allowance.Until); now < dueAt {
+func (r *Reflector) confirmIdleTime(now fabric.Instant, p *peer, gracePeriod bfd.GracePeriod) fabric.Instant {
+	if dueAt := max(p.GetIdleDeadline().Add(gracePeriod.Slack), gracePeriod.Until); now < dueAt {
 		return dueAt
 	}
 	if r.view.isValid {

@@ -96,7 +96,7 @@ func (r *Reflector) listForbiddenRacks(p *peer, racks []fabric.RackID) (forbidde
 // grantRacks gives the switch p those racks of its last Hello that are permitted. It confirms them by
 // RackSegments once all are, so a new link stays out until this reflector's configuration has it too.
 func (r *Reflector) grantRacks(p *peer) {
-	if slices.Equal(p.replica.Racks.List(), p.requestedRacks) && !p.isOwedRackSegments {
+	if slices.Equal(p.replica.Racks.List(), p.requestedRacks) && !p.isRackSegmentsPending {
 		return
 	}
 	p.replica.Racks = table.RackSet{}
@@ -107,7 +107,7 @@ func (r *Reflector) grantRacks(p *peer) {
 			r.logger.Warn("rack is not among the racks of the switch", "switch", p.id, "rack", rack)
 		}
 	}
-	if p.isOwedRackSegments = len(p.replica.Racks.List()) < len(p.requestedRacks); p.replica.IsServed() {
+	if p.isRackSegmentsPending = len(p.replica.Racks.List()) < len(p.requestedRacks); p.replica.IsServed() {
 		p.SendRackSegments()
 	}
 }

@@ -17,11 +17,11 @@ func newRecreatedVM(now fabric.Timestamp) (tombstone, recreated fabric.Address) 
 	return tombstone, recreated
 }
 
-func TestWithdrawalFromBeforeTheFloorKeepsALaterVM(t *testing.T) {
+func TestWithdrawalFromBeforeTheWatermarkKeepsALaterVM(t *testing.T) {
 	for _, isRoute := range []bool{false, true} {
 		f := newFixture(t)
 		tombstone, recreated := newRecreatedVM(f.GetFabricTime())
-		f.raiseFloor(f.GetFabricTime().Add(-time.Minute))
+		f.raiseWatermark(f.GetFabricTime().Add(-time.Minute))
 		if f.send(f.second, newUpdate(recreated)); isRoute {
 			tombstone.Withdraw(f.GetFabricTime(), false)
 			f.send(f.first, newUpdate(tombstone))
@@ -37,10 +37,10 @@ func TestWithdrawalFromBeforeTheFloorKeepsALaterVM(t *testing.T) {
 func TestReflectorRequestsARecordThatACollectedTombstoneHid(t *testing.T) {
 	f := newFixture(t)
 	tombstone, recreated := newRecreatedVM(f.GetFabricTime())
-	floor, neighbor := f.GetFabricTime().Add(-time.Minute), f.Connect(meshPeer, wire.RoleReflector)
-	f.send(neighbor, newUpdate(tombstone), &wire.Progress{VerifiedAt: floor})
+	watermark, neighbor := f.GetFabricTime().Add(-time.Minute), f.Connect(meshPeer, wire.RoleReflector)
+	f.send(neighbor, newUpdate(tombstone), &wire.Progress{VerifiedAt: watermark})
 	requested := recordRequests(neighbor)
-	f.send(neighbor, newUpdate(recreated), &wire.Progress{VerifiedAt: floor, Floor: floor})
+	f.send(neighbor, newUpdate(recreated), &wire.Progress{VerifiedAt: watermark, Watermark: watermark})
 	if !slices.Equal(*requested, []fabric.VNI{recreated.VNI}) {
 		t.Fatalf("the reflector has requested %v, expected %d", *requested, recreated.VNI)
 	}

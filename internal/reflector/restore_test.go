@@ -86,10 +86,10 @@ func TestRestoringReflectorRelaysChangesButAnswersNothing(t *testing.T) {
 	}
 }
 
-func TestRecordsRestoredBehindTheFloorAreDiscarded(t *testing.T) {
+func TestRecordsRestoredBehindTheWatermarkAreDiscarded(t *testing.T) {
 	f := newRestoringFixture(node.Retention{VerifiedAt: 50})
 	stored, _ := f.collectCommits()
-	f.send(f.first, &wire.Progress{Floor: 100})
+	f.send(f.first, &wire.Progress{Watermark: 100})
 	old, recent, routed := newAddress(100, 0, 2, 90), newAddress(100, 1, 2, 110), newAddress(100, 2, 1, 5)
 	routed.Revision = 95
 	f.send(f.first, newUpdate(routed))

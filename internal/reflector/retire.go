@@ -9,7 +9,7 @@ import (
 
 // An operator's removals are ordinary records, which take the same merge path as any other.
 
-// WithdrawAddress merges the tombstone of the stay in record. It keeps the sequence number, so every later
+// WithdrawAddress merges the tombstone of the location epoch in record. It keeps the sequence number, so every later
 // stay supersedes it. It is a timeout, because the VM may still exist.
 func (r *Reflector) WithdrawAddress(now fabric.Instant, record fabric.Address) {
 	record.Withdraw(r.server.GetWithdrawalTime(now), true)

@@ -35,7 +35,7 @@ func (r *Reflector) recordStall(now fabric.Instant, lateness time.Duration) {
 
 // isReturning reports whether the switch has suspended its session only because of a stall of this reflector.
 func (r *Reflector) isReturning(now fabric.Instant, p *peer) bool {
-	return r.view.stallEndedAt != 0 && p.neighbor == nil && now < p.GetSilenceDeadline().Add(r.feed.slack)
+	return r.view.stallEndedAt != 0 && p.neighbor == nil && now < p.GetIdleDeadline().Add(r.feed.slack)
 }
 
 func (r *Reflector) advanceView(now fabric.Instant) {
@@ -61,6 +61,6 @@ func (r *Reflector) advanceView(now fabric.Instant) {
 // isMeshReturning reports whether some reflector answers, but is not in the component yet.
 func (r *Reflector) isMeshReturning() bool {
 	return slices.ContainsFunc(r.neighbors, func(n *neighbor) bool {
-		return !fabric.ContainsSorted(r.topology.Component, n.RouterID) && n.contact.GetSilence() < stallTestIntervals*r.config.BFDInterval+r.feed.slack
+		return !fabric.ContainsSorted(r.topology.Component, n.RouterID) && n.contact.GetIdleTime() < stallTestIntervals*r.config.BFDInterval+r.feed.slack
 	})
 }

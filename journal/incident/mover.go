@@ -21,8 +21,8 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/ops/deploy"
 	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/ops/deploy"
 	"bilvane.example/evpn/internal/ops/operator"
 	"bilvane.example/evpn/internal/sys/pki"
 )

@@ -19,7 +19,7 @@ type simSummary struct {
 	FailedCount         int                           `json:"failed"`
 	WrongAnswerCount    int                           `json:"wrong_answers"`
 	MissedDeadlineCount int                           `json:"missed_deadlines"`
-	ExcusedCount        int                           `json:"passed_with_excuses"`
+	ExemptCount         int                           `json:"passed_with_excuses"`
 	WrongAnswerSeeds    []uint64                      `json:"wrong_answer_seeds"`
 	MissedDeadlineSeeds []uint64                      `json:"missed_deadline_seeds"`
 	FailedSeeds         map[report.Violation][]uint64 `json:"failed_seeds"`
@@ -35,8 +35,8 @@ func (summary *simSummary) addResult(run *sim.Result) {
 		summary.WrongAnswerSeeds = append(summary.WrongAnswerSeeds, seed)
 	case len(failures) > 0:
 		summary.MissedDeadlineSeeds = append(summary.MissedDeadlineSeeds, seed)
-	case run.Report.CountExcused() > 0:
-		summary.ExcusedCount++
+	case run.Report.CountExempt() > 0:
+		summary.ExemptCount++
 	}
 	summary.SeedCount++
 	summary.WrongAnswerCount, summary.MissedDeadlineCount = len(summary.WrongAnswerSeeds), len(summary.MissedDeadlineSeeds)
@@ -54,7 +54,7 @@ func (summary *simSummary) sortSeeds() {
 func (summary *simSummary) writeText(output io.Writer, elapsed time.Duration) {
 	fmt.Fprintf(output, "%d of %d seeds failed, in %.1f s\n", summary.FailedCount, summary.SeedCount, elapsed.Seconds())
 	fmt.Fprintf(output, "%d with a wrong answer, %d with missed deadlines only; %d passed with excuse 5 or 6\n",
-		summary.WrongAnswerCount, summary.MissedDeadlineCount, summary.ExcusedCount)
+		summary.WrongAnswerCount, summary.MissedDeadlineCount, summary.ExemptCount)
 	for _, failure := range slices.Sorted(maps.Keys(summary.FailedSeeds)) {
 		seeds := summary.FailedSeeds[failure]
 		fmt.Fprintf(output, "  %-24s %6d, first: %v\n", failure, len(seeds), seeds[:min(len(seeds), maxListedSeeds)])

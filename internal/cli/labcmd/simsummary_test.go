@@ -14,7 +14,7 @@ func TestSummarySeparatesWrongAnswersFromMissedDeadlines(t *testing.T) {
 	summary := simSummary{FailedSeeds: map[report.Violation][]uint64{}}
 	for seed, run := range []sim.Result{
 		{Report: report.New()},
-		{Report: &report.Report{Excused: map[report.Violation]int{report.LateMoves: 1}}},
+		{Report: &report.Report{ExemptedDeadlines: map[report.Violation]int{report.LateMoves: 1}}},
 		{Report: &report.Report{Violations: map[report.Violation]int{report.LateMoves: 1}}},
 		{Report: &report.Report{Violations: map[report.Violation]int{report.LateMoves: 1, report.LostAddresses: 1}}},
 		{Err: errors.New("livelock")},

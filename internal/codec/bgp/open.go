@@ -46,7 +46,7 @@ type Capabilities struct {
 	HasExtendedMessage bool
 	// GracefulRestart is nil if the capability is absent.
 	GracefulRestart *GracefulRestart
-	// HasLongLived is the presence of long-lived graceful restart (RFC 9494), even with no family.
+	// HasLongLived is the last-seen stamp of long-lived graceful restart (RFC 9494), even with no family.
 	HasLongLived      bool
 	LongLivedFamilies []RestartFamily
 	Unknown           []RawCapability

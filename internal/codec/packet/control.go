@@ -7,33 +7,33 @@ import (
 )
 
 // An entry starts with flags(1) VNI(3) MAC(6) sequence(8). An announcement continues with IP(4),
-// a verdict with the winning sequence(8). With revisionFlag each sequence's revision(8) follows.
+// an ack with the winning sequence(8). With revisionFlag each sequence's revision(8) follows.
 const (
 	entryPrefixSize  = 18
 	announcementSize = entryPrefixSize + 4
-	verdictSize      = entryPrefixSize + 8
+	ackSize          = entryPrefixSize + 8
 	revisionSize     = 8
 
-	// entryFlag is Announcement.IsDeleted or Verdict.IsAccepted.
+	// entryFlag is Announcement.IsDeleted or Ack.IsAccepted.
 	entryFlag = 0x01
 	// expiryFlag is Announcement.MayHaveExpired.
 	expiryFlag = 0x02
 	// queryFlag is Announcement.IsQuery.
 	queryFlag = 0x04
-	// deletedFlag is Verdict.IsDeleted, and elsewhereFlag Verdict.IsElsewhere.
+	// deletedFlag is Ack.IsDeleted, and elsewhereFlag Ack.IsElsewhere.
 	deletedFlag, elsewhereFlag = 0x02, 0x04
 	revisionFlag               = 0x08
-	// receiptFlag is Verdict.IsReceipt.
+	// receiptFlag is Ack.IsReceipt.
 	receiptFlag = 0x80
-	// refusalShift is the position of Verdict.Refusal in the flags.
+	// refusalShift is the position of Ack.Refusal in the flags.
 	refusalShift = 4
 )
 
 const (
 	// MaxAnnouncements is the number of announcements that fit MaxDatagramSize, even with revisions.
-	MaxAnnouncements = (MaxDatagramSize - linkHeaderSize - presenceSize) / (announcementSize + revisionSize)
-	// MaxVerdicts is the number of verdicts that fit MaxDatagramSize, even with revisions.
-	MaxVerdicts = (MaxDatagramSize - linkHeaderSize) / (verdictSize + 2*revisionSize)
+	MaxAnnouncements = (MaxDatagramSize - linkHeaderSize - lastSeenSize) / (announcementSize + revisionSize)
+	// MaxAcks is the number of acks that fit MaxDatagramSize, even with revisions.
+	MaxAcks = (MaxDatagramSize - linkHeaderSize) / (ackSize + 2*revisionSize)
 )
 
 // Announcement is a rack's statement that it hosts a managed VM, or has deleted it.
@@ -45,7 +45,7 @@ type Announcement struct {
 	IsDeleted bool
 	// MayHaveExpired means that the rack has restarted or been without links since it first announced this version.
 	MayHaveExpired bool
-	// IsQuery claims nothing, and only asks for Verdict.Refusal, and with a Sequence for Verdict.WinningSequence.
+	// IsQuery claims nothing, and only asks for Ack.Refusal, and with a Sequence for Ack.WinningSequence.
 	IsQuery bool
 }
 
@@ -59,10 +59,10 @@ const (
 	RefusedAddressLimit
 )
 
-// Verdict is a switch's answer to an announcement.
-type Verdict struct {
+// Ack is a switch's answer to an announcement.
+type Ack struct {
 	fabric.Key
-	// Sequence is the sequence number that was announced, or Presence.Announcement of an unmanaged VM.
+	// Sequence is the sequence number that was announced, or Last-seen stamp.Announcement of an unmanaged VM.
 	Sequence fabric.Sequence
 	// WinningSequence is the sequence number of the record that the fabric holds.
 	WinningSequence fabric.Sequence
@@ -79,12 +79,12 @@ type Verdict struct {
 	IsReceipt bool
 }
 
-// NewDeferral returns the verdict that the switch holds back the claims for key, because that is a duplicate address.
+// NewDeferral returns the ack that the switch holds back the claims for key, because that is a duplicate address.
 // It names no version, so a rack process of 0.3 ignores it.
-func NewDeferral(key fabric.Key) Verdict { return Verdict{Key: key, IsElsewhere: true} }
+func NewDeferral(key fabric.Key) Ack { return Ack{Key: key, IsElsewhere: true} }
 
-// IsDeferral reports whether verdict is a result of NewDeferral.
-func (verdict *Verdict) IsDeferral() bool { return *verdict == NewDeferral(verdict.Key) }
+// IsDeferral reports whether ack is a result of NewDeferral.
+func (ack *Ack) IsDeferral() bool { return *ack == NewDeferral(ack.Key) }
 
 func appendEntryPrefix(buffer []byte, key fabric.Key, sequence fabric.Sequence, isFlagSet bool) []byte {
 	buffer = appendUint32(buffer, uint32(selectFlag(isFlagSet, entryFlag))<<24|uint32(key.VNI&fabric.MaxVNI))
@@ -119,7 +119,7 @@ func decodeRevision(field []byte) fabric.Timestamp {
 }
 
 func decodeAnnouncements(body []byte, packet *Packet) error {
-	if len(body) > MaxDatagramSize-linkHeaderSize-presenceSize {
+	if len(body) > MaxDatagramSize-linkHeaderSize-lastSeenSize {
 		return ErrLength
 	}
 	for len(body) > 0 {
@@ -140,11 +140,11 @@ func decodeAnnouncements(body []byte, packet *Packet) error {
 	return nil
 }
 
-func appendVerdicts(buffer []byte, verdicts []Verdict) []byte {
-	for _, entry := range verdicts {
+func appendAcks(buffer []byte, acks []Ack) []byte {
+	for _, entry := range acks {
 		buffer = appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsAccepted)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(entry.WinningSequence))
-		buffer[len(buffer)-verdictSize] |= byte(entry.Refusal)<<refusalShift | selectFlag(entry.IsReceipt, receiptFlag) |
+		buffer[len(buffer)-ackSize] |= byte(entry.Refusal)<<refusalShift | selectFlag(entry.IsReceipt, receiptFlag) |
 			selectFlag(entry.IsDeleted, deletedFlag) | selectFlag(entry.IsElsewhere, elsewhereFlag) | selectFlag(entry.Revision != 0, revisionFlag)
 		if entry.Revision != 0 {
 			buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(entry.Revision)), uint64(entry.WinningRevision))
@@ -153,28 +153,28 @@ func appendVerdicts(buffer []byte, verdicts []Verdict) []byte {
 	return buffer
 }
 
-func decodeVerdicts(body []byte, packet *Packet) error {
+func decodeAcks(body []byte, packet *Packet) error {
 	if len(body) > MaxDatagramSize-linkHeaderSize {
 		return ErrLength
 	}
 	for len(body) > 0 {
 		hasRevision := body[0]&revisionFlag != 0
-		size := verdictSize + int(selectFlag(hasRevision, 2*revisionSize))
+		size := ackSize + int(selectFlag(hasRevision, 2*revisionSize))
 		if len(body) < size {
 			return ErrLength
 		}
-		entry := Verdict{
+		entry := Ack{
 			WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:])), Refusal: Refusal(body[0] &^ receiptFlag >> refusalShift),
 			IsDeleted: body[0]&deletedFlag != 0, IsElsewhere: body[0]&elsewhereFlag != 0, IsReceipt: body[0]&receiptFlag != 0,
 		}
 		if entry.Key, entry.Sequence, entry.IsAccepted = decodeEntryPrefix(body); hasRevision {
-			entry.Revision, entry.WinningRevision = decodeRevision(body[verdictSize:]), decodeRevision(body[verdictSize+revisionSize:])
+			entry.Revision, entry.WinningRevision = decodeRevision(body[ackSize:]), decodeRevision(body[ackSize+revisionSize:])
 		}
 		if !IsValidKey(entry.Key) || max(entry.Sequence, entry.WinningSequence) > fabric.MaxSequence || entry.Refusal > RefusedAddressLimit ||
 			hasRevision && (entry.Revision <= 0 || entry.WinningRevision < 0) {
 			return ErrValue
 		}
-		packet.Verdicts, body = append(packet.Verdicts, entry), body[size:]
+		packet.Acks, body = append(packet.Acks, entry), body[size:]
 	}
 	return nil
 }

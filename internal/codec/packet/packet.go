@@ -13,20 +13,20 @@
 //	EchoReply       sender(4) token(8)                                             none
 //	ProbeRelay      sender(4) rack(4) received(8)                                  frame
 //	Announcements   rack(4)                                                        entries
-//	Verdicts        rack(4)                                                        entries
+//	Acks        rack(4)                                                        entries
 //	PathRequest     sender(4) rack(4) ingress(4) requested(8) relayed(8)           none
 //	PathReply       the same, quality(4)                                           none
 //	RouteRelay      sender(4) rack(4)                                              entries
 //	Holdover        rack(4) time(8)                                                none
 //	FailureNotice   sender(4) suspect(4)                                           none
 //	FloodLease      rack(4) requested(8)                                           none
-//	Silence         rack(4) requested(8) silence(20)                               optional stay end(8)
+//	IdleQuery         rack(4) requested(8) idle time(20)                               optional stay end(8)
 //	Migration       rack(4) target(4) VNI(4) MAC(6) padding(2)                     none
 //	Nack            sender(4) rack(4) target(4) excluded rack(4) copy ID(16)       none
 //	LinkProbe       rack(4)                                                        none
 //	LinkAck         rack(4)                                                        none
 //
-// LinkFrame, ProbeRelay and Announcements may add a Presence to their fields, and LinkFrame and Unicast then a CopyID.
+// LinkFrame, ProbeRelay and Announcements may add a LastSeen to their fields, and LinkFrame and Unicast then a CopyID.
 // A Unicast may have an excluded rack(4) instead. On a link, a PathRequest
 // has the epoch in place of the ingress.
 //
@@ -44,8 +44,8 @@ import (
 type Kind uint8
 
 const (
-	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, IsFromPort, IsNewStay, IsDeclared,
-	// AwaitsReturn, IsRackLocal, Presence, Stamp or
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, IsFromPort, IsNewLocationEpoch, IsDeclared,
+	// AwaitsReturn, IsRackLocal, LastSeen, Stamp or
 	// from a rack SendTime, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
@@ -59,14 +59,14 @@ const (
 	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
 	KindEchoReply
 	// KindProbeRelay passes a probe reply or a VM's announcement to a sibling switch: Sender, Rack, ReceivedAt,
-	// VNI, IsManaged, IsRepeat, IsNewStay, IsDeclared, IsOptional, Presence, Frame.
+	// VNI, IsManaged, IsRepeat, IsNewLocationEpoch, IsDeclared, IsOptional, LastSeen, Frame.
 	KindProbeRelay
-	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, Presence, Announcements.
+	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, LastSeen, Announcements.
 	KindAnnouncements
-	// KindVerdicts answers announcements, from a switch to a rack: Rack, Verdicts.
-	KindVerdicts
+	// KindAcks answers announcements, from a switch to a rack: Rack, Acks.
+	KindAcks
 	// KindPathRequest asks whether the receiver can deliver into Rack: Sender, Rack, Ingress,
-	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has HasRevisions, and Presence.Epoch
+	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has HasRevisions, and LastSeen.Epoch
 	// instead of Sender and Ingress.
 	KindPathRequest
 	// KindPathReply returns the fields of a request, Quality and IsLossy, or on a link AcceptsReceipts. With a RequestedAt of zero it
@@ -81,8 +81,8 @@ const (
 	KindFailureNotice
 	// KindFloodLease asks a rack for the right to deliver third-party broadcasts, and returns as the grant: Rack, RequestedAt.
 	KindFloodLease
-	// KindSilence asks a rack how long a MAC has been silent, and returns as the answer: Rack, RequestedAt, Silence.
-	KindSilence
+	// KindIdleQuery asks a rack how long a MAC has been silent, and returns as the answer: Rack, RequestedAt, IdleQuery.
+	KindIdleQuery
 	// KindMigration tells a switch that a VM will move from or to its rack: Rack, Key, Target.
 	KindMigration
 	// KindNack reports that a frame has reached no VM, and belongs in Target: CopyID, Target, ExcludedRack, and Rack on a link or else Sender.
@@ -144,14 +144,14 @@ const (
 	flagSuperseded = 0x40
 	flagOptional   = 0x80
 	// These reuse a bit that their kind does not otherwise define.
-	flagFromPort     = flagForced
-	flagDeclared     = flagRelayed
-	flagDated        = flagOptional
-	flagAwaitsReturn = flagRedirected
-	flagLossy        = flagAlert
-	flagReceipts     = flagSuperseded
-	flagNewStay      = flagAlert
-	flagRevisions    = flagManaged
+	flagFromPort         = flagForced
+	flagDeclared         = flagRelayed
+	flagDated            = flagOptional
+	flagAwaitsReturn     = flagRedirected
+	flagLossy            = flagAlert
+	flagReceipts         = flagSuperseded
+	flagNewLocationEpoch = flagAlert
+	flagRevisions        = flagManaged
 
 	geneveHeaderSize = 8
 	// prefixSize covers the Geneve header, the option header, the format version and the flags.
@@ -169,14 +169,14 @@ var headerSizes = [...]int{
 	KindEchoReply:     prefixSize + 12,
 	KindProbeRelay:    prefixSize + 16,
 	KindAnnouncements: linkHeaderSize,
-	KindVerdicts:      linkHeaderSize,
+	KindAcks:          linkHeaderSize,
 	KindPathRequest:   prefixSize + 28,
 	KindPathReply:     prefixSize + 32,
 	KindRouteRelay:    prefixSize + 8,
 	KindHoldover:      prefixSize + 12,
 	KindFailureNotice: prefixSize + 8,
 	KindFloodLease:    prefixSize + 12,
-	KindSilence:       prefixSize + 12 + silenceSize,
+	KindIdleQuery:     prefixSize + 12 + idleQuerySize,
 	KindMigration:     prefixSize + 8 + migrationKeySize,
 	KindNack:          prefixSize + 16 + copyIDSize,
 	KindLinkProbe:     linkHeaderSize,
@@ -212,8 +212,8 @@ type Packet struct {
 	// IsFromPort marks a frame that a real guest has sent itself, unlike an announcement that its rack sends for it.
 	// From a switch, it marks a frame on behalf of a VM of that rack, which is to be delivered as if its port had sent it.
 	IsFromPort bool
-	// IsNewStay marks a frame of an emulated VM whose stay no switch has accepted. Only the start of that stay is evidence of the VM.
-	IsNewStay bool
+	// IsNewLocationEpoch marks a frame of an emulated VM whose location epoch no switch has accepted. Only the start of that location epoch is evidence of the VM.
+	IsNewLocationEpoch bool
 	// IsDeclared marks a frame whose IPClaim is for an IP that is declared for its sender.
 	IsDeclared bool
 	// AwaitsReturn marks a frame that the rack has not delivered to its own guests. The switch returns it, unless it refuses its IPClaim.
@@ -232,7 +232,7 @@ type Packet struct {
 	IsAlert bool
 	// IsLossy marks a path reply for a link that loses packets.
 	IsLossy bool
-	// AcceptsReceipts marks the path reply of a rack that decodes Verdict.IsReceipt.
+	// AcceptsReceipts marks the path reply of a rack that decodes Ack.IsReceipt.
 	AcceptsReceipts bool
 	// HasRevisions marks a path request on a link. Without it, a rack process of 0.3 sends no Announcement.Revision.
 	HasRevisions bool
@@ -259,8 +259,8 @@ type Packet struct {
 	Sequence fabric.Sequence
 	// ReceivedAt is when the sender of a relayed frame got it from the rack.
 	ReceivedAt fabric.Timestamp
-	Presence   Presence
-	Silence    Silence
+	LastSeen   LastSeen
+	IdleQuery  IdleQuery
 	// EchoToken in a tunneled frame asks for a KindEchoReply to Sender, unless it is zero.
 	EchoToken uint64
 	// RequestedAt and RelayedAt are when Ingress and a relay sent a path request, each by its own clock.
@@ -273,8 +273,8 @@ type Packet struct {
 	Racks []fabric.RackID
 	// Announcements holds at most MaxAnnouncements entries.
 	Announcements []Announcement
-	// Verdicts holds at most MaxVerdicts entries.
-	Verdicts []Verdict
+	// Acks holds at most MaxAcks entries.
+	Acks []Ack
 }
 
 // Append appends the datagram of packet to buffer. To re-encapsulate a frame, Decode it, change
@@ -283,7 +283,7 @@ func Append(buffer []byte, packet *Packet) []byte {
 	buffer = appendPrefix(buffer, packet)
 	switch packet.Kind {
 	case KindLinkFrame:
-		buffer = appendPresence(appendUint32(buffer, packet.Rack), packet)
+		buffer = appendLastSeen(appendUint32(buffer, packet.Rack), packet)
 	case KindUnicast:
 		buffer = appendUint32(appendTunnelFields(buffer, packet), packet.Rack)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(packet.Sequence))
@@ -294,13 +294,13 @@ func Append(buffer []byte, packet *Packet) []byte {
 		}
 	case KindProbeRelay:
 		buffer = appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
-		buffer = appendPresence(binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt)), packet)
+		buffer = appendLastSeen(binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt)), packet)
 	case KindLinkProbe, KindLinkAck:
 		return appendProbePadding(appendUint32(buffer, packet.Rack), packet)
 	case KindHoldover:
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.ReceivedAt))
-	case KindSilence:
-		return appendSilence(binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.RequestedAt)), &packet.Silence)
+	case KindIdleQuery:
+		return appendIdleQuery(binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.RequestedAt)), &packet.IdleQuery)
 	case KindMigration:
 		return appendMigration(buffer, packet)
 	case KindNack:
@@ -314,11 +314,11 @@ func Append(buffer []byte, packet *Packet) []byte {
 	case KindEchoRequest, KindEchoReply:
 		return appendProbePadding(appendEchoFields(buffer, packet), packet)
 	case KindAnnouncements:
-		return appendAnnouncements(appendPresence(appendUint32(buffer, packet.Rack), packet), packet.Announcements)
+		return appendAnnouncements(appendLastSeen(appendUint32(buffer, packet.Rack), packet), packet.Announcements)
 	case KindRouteRelay:
 		return appendAnnouncements(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Announcements)
-	case KindVerdicts:
-		return appendVerdicts(appendUint32(buffer, packet.Rack), packet.Verdicts)
+	case KindAcks:
+		return appendAcks(appendUint32(buffer, packet.Rack), packet.Acks)
 	}
 	if packet.hasCopyID() {
 		buffer = appendCopyID(buffer, &packet.CopyID)
@@ -340,8 +340,8 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	headerSize := headerSizes[packet.Kind]
 	if packet.Kind == KindBroadcast {
 		headerSize += 4 * len(packet.Racks)
-	} else if packet.hasPresence() {
-		headerSize += presenceSize
+	} else if packet.hasLastSeen() {
+		headerSize += lastSeenSize
 	}
 	if packet.hasCopyID() {
 		headerSize += copyIDSize
@@ -358,11 +358,11 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		selectFlag(packet.IsOptional, flagOptional) | selectFlag(packet.IsSuperseded, flagSuperseded)
 	switch packet.Kind {
 	case KindLinkFrame:
-		flags = flags&^(flagFromPort|flagNewStay|flagDeclared|flagAwaitsReturn) | selectFlag(packet.IsFromPort && !packet.IsRackLocal, flagFromPort) |
-			selectFlag(packet.IsNewStay, flagNewStay) | selectFlag(packet.IsDeclared, flagDeclared) | selectFlag(packet.AwaitsReturn, flagAwaitsReturn)
+		flags = flags&^(flagFromPort|flagNewLocationEpoch|flagDeclared|flagAwaitsReturn) | selectFlag(packet.IsFromPort && !packet.IsRackLocal, flagFromPort) |
+			selectFlag(packet.IsNewLocationEpoch, flagNewLocationEpoch) | selectFlag(packet.IsDeclared, flagDeclared) | selectFlag(packet.AwaitsReturn, flagAwaitsReturn)
 		flags = flags&^flagDated | selectFlag(packet.SendTime != 0, flagDated)
 	case KindProbeRelay:
-		flags = flags&^(flagNewStay|flagDeclared) | selectFlag(packet.IsNewStay, flagNewStay) | selectFlag(packet.IsDeclared, flagDeclared)
+		flags = flags&^(flagNewLocationEpoch|flagDeclared) | selectFlag(packet.IsNewLocationEpoch, flagNewLocationEpoch) | selectFlag(packet.IsDeclared, flagDeclared)
 	case KindPathRequest:
 		flags = flags&^flagRevisions | selectFlag(packet.HasRevisions, flagRevisions)
 	case KindPathReply:
@@ -381,8 +381,8 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 
 // flagMasks holds the flags that each kind defines.
 var flagMasks = [len(headerSizes)]byte{
-	KindLinkFrame:  flagManaged | flagRepeat | flagSuperseded | flagFromPort | flagNewStay | flagDated | flagDeclared | flagAwaitsReturn,
-	KindProbeRelay: flagManaged | flagRepeat | flagOptional | flagNewStay | flagDeclared,
+	KindLinkFrame:  flagManaged | flagRepeat | flagSuperseded | flagFromPort | flagNewLocationEpoch | flagDated | flagDeclared | flagAwaitsReturn,
+	KindProbeRelay: flagManaged | flagRepeat | flagOptional | flagNewLocationEpoch | flagDeclared,
 	KindUnicast:    flagRedirected, KindBroadcast: flagRedirected | flagForced,
 	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed | flagRevisions, KindPathReply: flagRelayed | flagLossy | flagReceipts,
 }
@@ -447,9 +447,9 @@ func Decode(payload []byte, packet *Packet) error {
 	case KindHoldover:
 		packet.ReceivedAt = fabric.Timestamp(binary.BigEndian.Uint64(fields[4:]))
 		isValid = decodeRack(fields, &packet.Rack) && fabric.Sequence(packet.ReceivedAt) <= fabric.MaxSequence
-	case KindSilence:
+	case KindIdleQuery:
 		packet.RequestedAt = fabric.Instant(binary.BigEndian.Uint64(fields[4:]))
-		isValid = decodeRack(fields, &packet.Rack) && decodeSilence(fields[12:], body, &packet.Silence)
+		isValid = decodeRack(fields, &packet.Rack) && decodeIdleQuery(fields[12:], body, &packet.IdleQuery)
 	case KindMigration:
 		isValid = decodeMigration(fields, packet)
 	case KindNack:
@@ -471,8 +471,8 @@ func Decode(payload []byte, packet *Packet) error {
 	case KindRouteRelay:
 		packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
 		isValid, err = decodeRack(fields[4:], &packet.Rack), decodeAnnouncements(body, packet)
-	case KindVerdicts:
-		isValid, err = decodeRack(fields, &packet.Rack), decodeVerdicts(body, packet)
+	case KindAcks:
+		isValid, err = decodeRack(fields, &packet.Rack), decodeAcks(body, packet)
 	}
 	if !isValid {
 		return ErrValue
@@ -545,30 +545,30 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = kind != KindPathRequest && flags&flagManaged != 0, flags&flagRedirected != 0, kind == KindBroadcast && flags&flagForced != 0
 	packet.IsFromPort, packet.IsLossy, packet.ProbeSize = kind == KindLinkFrame && flags&flagFromPort != 0, kind == KindPathReply && flags&flagLossy != 0, 0
 	packet.IsRackLocal, packet.IsFromPort = packet.AwaitsReturn && !packet.IsFromPort, packet.IsFromPort || packet.AwaitsReturn
-	packet.IsNewStay = (kind == KindLinkFrame || kind == KindProbeRelay) && flags&flagNewStay != 0
+	packet.IsNewLocationEpoch = (kind == KindLinkFrame || kind == KindProbeRelay) && flags&flagNewLocationEpoch != 0
 	packet.HasRevisions = kind == KindPathRequest && flags&flagRevisions != 0
 	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, kind == KindProbeRelay && flags&flagOptional != 0, kind == KindLinkFrame && flags&flagSuperseded != 0
 	packet.AcceptsReceipts = kind == KindPathReply && flags&flagReceipts != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, kind == KindEchoRequest && flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
-	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.Presence, packet.Silence = 0, 0, 0, nil, Presence{}, Silence{}
+	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.LastSeen, packet.IdleQuery = 0, 0, 0, nil, LastSeen{}, IdleQuery{}
 	packet.Target, packet.ExcludedRack, packet.Key, packet.CopyID = 0, 0, fabric.Key{}, CopyID{}
-	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]
+	packet.Racks, packet.Announcements, packet.Acks = packet.Racks[:0], packet.Announcements[:0], packet.Acks[:0]
 	return headerSize, nil
 }
 
 // isOptionalSize reports whether the optional fields may add size bytes to the header of kind.
 func (kind Kind) isOptionalSize(size int) bool {
-	return size == presenceSize && kind.mayHavePresence() || size == copyIDSize && kind.mayHaveCopyID() ||
-		size == presenceSize+copyIDSize && kind == KindLinkFrame || size == excludedRackSize && kind == KindUnicast
+	return size == lastSeenSize && kind.mayHaveLastSeen() || size == copyIDSize && kind.mayHaveCopyID() ||
+		size == lastSeenSize+copyIDSize && kind == KindLinkFrame || size == excludedRackSize && kind == KindUnicast
 }
 
 func decodeOptionalFields(fields []byte, packet *Packet) (isValid bool) {
 	if len(fields) == excludedRackSize {
 		return decodeRack(fields, &packet.ExcludedRack)
 	}
-	return (len(fields) == copyIDSize || decodePresence(fields, &packet.Presence)) &&
-		(len(fields) == presenceSize || decodeCopyID(fields[len(fields)-copyIDSize:], &packet.CopyID))
+	return (len(fields) == copyIDSize || decodeLastSeen(fields, &packet.LastSeen)) &&
+		(len(fields) == lastSeenSize || decodeCopyID(fields[len(fields)-copyIDSize:], &packet.CopyID))
 }
 
 func decodeRack(field []byte, rack *fabric.RackID) (isValid bool) {
@@ -590,7 +590,7 @@ func decodeEchoFields(fields []byte, packet *Packet) {
 func appendPathFields(buffer []byte, packet *Packet) []byte {
 	origin := uint32(packet.Ingress)
 	if packet.Sender == 0 {
-		origin = packet.Presence.Epoch
+		origin = packet.LastSeen.Epoch
 	}
 	buffer = appendUint32(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), origin)
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(packet.RequestedAt)), uint64(packet.RelayedAt))
@@ -603,7 +603,7 @@ func appendPathFields(buffer []byte, packet *Packet) []byte {
 func decodePathFields(fields []byte, packet *Packet) (isValid bool) {
 	packet.Sender, packet.Ingress = fabric.RouterID(binary.BigEndian.Uint32(fields)), fabric.RouterID(binary.BigEndian.Uint32(fields[8:]))
 	if packet.Sender == 0 {
-		packet.Presence.Epoch, packet.Ingress = uint32(packet.Ingress), 0
+		packet.LastSeen.Epoch, packet.Ingress = uint32(packet.Ingress), 0
 	}
 	packet.RequestedAt, packet.RelayedAt = fabric.Instant(binary.BigEndian.Uint64(fields[12:])), fabric.Instant(binary.BigEndian.Uint64(fields[20:]))
 	if packet.Kind == KindPathReply {

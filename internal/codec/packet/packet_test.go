@@ -18,10 +18,10 @@ var (
 	sampleFrame = AppendRARP(nil, sampleKey.MAC)
 )
 
-// makeSamples returns one packet of each kind, indexed by Kind-1, with every batch full. Those with a Presence follow.
+// makeSamples returns one packet of each kind, indexed by Kind-1, with every batch full. Those with a LastSeen follow.
 func makeSamples() []Packet {
 	announcement := Announcement{Key: sampleKey, Sequence: fabric.MaxSequence, Revision: 1 << 60, IP: 5, IsDeleted: true, MayHaveExpired: true}
-	verdict := Verdict{Key: sampleKey, Sequence: 6, WinningSequence: 7, Revision: 8, WinningRevision: 9, IsAccepted: true, IsDeleted: true, IsElsewhere: true}
+	ack := Ack{Key: sampleKey, Sequence: 6, WinningSequence: 7, Revision: 8, WinningRevision: 9, IsAccepted: true, IsDeleted: true, IsElsewhere: true}
 	return []Packet{
 		{Kind: KindLinkFrame, Rack: 1, VNI: 2, IsManaged: true, IsRepeat: true, Stamp: 0xfffe, Frame: sampleFrame},
 		{Kind: KindUnicast, VNI: 1, Ingress: 2, SourceRack: 3, Rack: 4, Sequence: 5, IsRedirected: true, Sender: 6, EchoToken: 7, Frame: sampleFrame},
@@ -33,17 +33,17 @@ func makeSamples() []Packet {
 		{Kind: KindEchoReply, Sender: 3, EchoToken: 4},
 		{Kind: KindProbeRelay, IsOptional: true, Sender: 1, Rack: 2, ReceivedAt: 4, VNI: 3, Frame: sampleFrame},
 		{Kind: KindAnnouncements, Rack: 1, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},
-		{Kind: KindVerdicts, Rack: 1, Verdicts: slices.Repeat([]Verdict{verdict}, MaxVerdicts)},
+		{Kind: KindAcks, Rack: 1, Acks: slices.Repeat([]Ack{ack}, MaxAcks)},
 		{Kind: KindPathRequest, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true},
 		{Kind: KindPathReply, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true, Quality: LinkGood},
 		{Kind: KindPathReply, Rack: 2, RequestedAt: 4, AcceptsReceipts: true},
-		{Kind: KindVerdicts, Rack: 1, Verdicts: []Verdict{{Key: sampleKey, IsReceipt: true}}},
+		{Kind: KindAcks, Rack: 1, Acks: []Ack{{Key: sampleKey, IsReceipt: true}}},
 		{Kind: KindHoldover, Rack: 2, ReceivedAt: 1 << 60},
 		{Kind: KindFloodLease, Rack: 2, RequestedAt: 1 << 60},
 		{Kind: KindFailureNotice, Sender: 1, Suspect: 2},
 		{Kind: KindRouteRelay, Sender: 1, Rack: 2, Announcements: []Announcement{announcement}},
-		{Kind: KindSilence, Rack: 2, RequestedAt: 3, Silence: Silence{Key: sampleKey, Duration: 4, IsConfirmed: true}},
-		{Kind: KindSilence, Rack: 2, RequestedAt: 3, Silence: Silence{Key: sampleKey, Duration: 4, IsAbsent: true, StayEnd: 5}},
+		{Kind: KindIdleQuery, Rack: 2, RequestedAt: 3, IdleQuery: IdleQuery{Key: sampleKey, Duration: 4, IsConfirmed: true}},
+		{Kind: KindIdleQuery, Rack: 2, RequestedAt: 3, IdleQuery: IdleQuery{Key: sampleKey, Duration: 4, IsAbsent: true, LocationEpochEnd: 5}},
 		{Kind: KindMigration, Rack: 1, Target: 2, Key: sampleKey},
 		{Kind: KindNack, Sender: 1, Target: 2, ExcludedRack: 6, CopyID: CopyID{Switch: 3, Rack: 4, Number: 5}},
 		{Kind: KindLinkProbe, Rack: 2, Stamp: 3},
@@ -51,12 +51,12 @@ func makeSamples() []Packet {
 		{Kind: KindUnicast, VNI: 1, Ingress: 2, SourceRack: 3, Rack: 4, ExcludedRack: 5, Frame: sampleFrame},
 		{Kind: KindNack, Rack: 1, Target: 2, ExcludedRack: 1, CopyID: CopyID{Switch: 3}},
 		{Kind: KindLinkFrame, Rack: 1, VNI: 2, CopyID: CopyID{Switch: 3, Number: 1 << 63}, Frame: sampleFrame},
-		{Kind: KindLinkFrame, Rack: 1, VNI: 2, Presence: Presence{Epoch: 3}, CopyID: CopyID{Switch: 3, Rack: 1, Number: 4}, Frame: sampleFrame},
+		{Kind: KindLinkFrame, Rack: 1, VNI: 2, LastSeen: LastSeen{Epoch: 3}, CopyID: CopyID{Switch: 3, Rack: 1, Number: 4}, Frame: sampleFrame},
 		{Kind: KindUnicast, VNI: 1, Ingress: 2, SourceRack: 3, Rack: 4, CopyID: CopyID{Switch: 2, Number: 5}, Frame: sampleFrame},
-		{Kind: KindLinkFrame, Rack: 1, VNI: 2, Presence: Presence{Epoch: 3, SeenAt: 4, Stay: 5, Announcement: 6}, Frame: sampleFrame},
-		{Kind: KindProbeRelay, Sender: 1, Rack: 2, VNI: 3, Presence: Presence{Epoch: 3, SeenAt: 4}, Frame: sampleFrame},
-		{Kind: KindAnnouncements, Rack: 1, Presence: Presence{Epoch: 3}, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},
-		{Kind: KindPathRequest, Rack: 1, RequestedAt: 2, Presence: Presence{Epoch: 3}},
+		{Kind: KindLinkFrame, Rack: 1, VNI: 2, LastSeen: LastSeen{Epoch: 3, SeenAt: 4, LocationEpoch: 5, Announcement: 6}, Frame: sampleFrame},
+		{Kind: KindProbeRelay, Sender: 1, Rack: 2, VNI: 3, LastSeen: LastSeen{Epoch: 3, SeenAt: 4}, Frame: sampleFrame},
+		{Kind: KindAnnouncements, Rack: 1, LastSeen: LastSeen{Epoch: 3}, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},
+		{Kind: KindPathRequest, Rack: 1, RequestedAt: 2, LastSeen: LastSeen{Epoch: 3}},
 	}
 }
 
@@ -127,7 +127,7 @@ func TestDecodeRejectsInvalidFields(t *testing.T) {
 		"multicast MAC":        {KindAnnouncements, 24, []byte{1}, ErrValue},
 		"probe MAC":            {KindAnnouncements, 24, []byte{probeMACPrefix}, ErrValue},
 		"announced sequence":   {KindAnnouncements, 30, []byte{0x80}, ErrValue},
-		"winning sequence":     {KindVerdicts, 38, []byte{0x80}, ErrValue},
+		"winning sequence":     {KindAcks, 38, []byte{0x80}, ErrValue},
 	} {
 		payload := Append(nil, &makeSamples()[test.kind-1])
 		copy(payload[test.offset:], test.bytes)

@@ -2,13 +2,13 @@ package packet
 
 import "bilvane.example/evpn/internal/core/fabric"
 
-// NewRenumbering returns the verdict that the VM with key is to take sequence, that of an earlier VM whose rack has long expired.
+// NewRenumbering returns the ack that the VM with key is to take sequence, that of an earlier VM whose rack has long expired.
 // It names no announced version, so a rack process of 0.3 ignores it, and acts on the rejection that follows.
-func NewRenumbering(key fabric.Key, sequence fabric.Sequence) Verdict {
-	return Verdict{Key: key, WinningSequence: sequence, IsDeleted: true, IsElsewhere: true}
+func NewRenumbering(key fabric.Key, sequence fabric.Sequence) Ack {
+	return Ack{Key: key, WinningSequence: sequence, IsDeleted: true, IsElsewhere: true}
 }
 
-// IsRenumbering reports whether verdict is a result of NewRenumbering.
-func (verdict *Verdict) IsRenumbering() bool {
-	return *verdict == NewRenumbering(verdict.Key, verdict.WinningSequence)
+// IsRenumbering reports whether ack is a result of NewRenumbering.
+func (ack *Ack) IsRenumbering() bool {
+	return *ack == NewRenumbering(ack.Key, ack.WinningSequence)
 }

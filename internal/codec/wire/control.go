@@ -44,7 +44,7 @@ const (
 	subtypeReceipts
 	subtypeRevocation
 	subtypeRevisedAddresses
-	subtypeSuspects
+	subtypeUnverifiedRecords
 	subtypeDenial
 	subtypeGaps
 )

@@ -90,7 +90,7 @@ func TestTsharkDecodesExtendedMessages(t *testing.T) {
 	const count = 1500
 	decodeField := func(stream []byte, filter, field string) []string {
 		return strings.Fields(runTshark(t, stream,
-			"-X", "lua_script:../../examples/wireshark.lua", "-d", "tcp.port==179,bgp-extended", "-Y", filter, "-E", "aggregator=/s", "-e", field))
+			"-X", "lua_script:../../../examples/wireshark.lua", "-d", "tcp.port==179,bgp-extended", "-Y", filter, "-E", "aggregator=/s", "-e", field))
 	}
 	const isMalformed = `_ws.malformed || _ws.expert.severity == "Error"`
 	var stream []byte

@@ -26,22 +26,22 @@ type Follow struct{ VNIs []fabric.VNI }
 type Introduction struct {
 	Incarnation Incarnation
 	// Uptime is how long ago a switch last lost its table.
-	Uptime time.Duration
-	Floor  fabric.Timestamp
+	Uptime    time.Duration
+	Watermark fabric.Timestamp
 	// Cursor is the sender's position in the receiver's log, or zero.
 	Cursor Cursor
 }
 
-// Progress describes the stream up to here. A switch sends only Floor.
+// Progress describes the stream up to here. A switch sends only Watermark.
 type Progress struct {
 	Cursor Cursor
-	// Floor is the sender's collection floor. No later record is one that a tombstone below it has withdrawn.
-	Floor fabric.Timestamp
-	// VerifiedAt is the time before which the stream has carried or offered every tombstone above Floor.
+	// Watermark is the sender's collection watermark. No later record is one that a tombstone below it has withdrawn.
+	Watermark fabric.Timestamp
+	// VerifiedAt is the time before which the stream has carried or offered every tombstone above Watermark.
 	VerifiedAt fabric.Timestamp
 	// StoredAt is the same for the sender's disk.
 	StoredAt fabric.Timestamp
-	// HasHeardSwitches means that each of the sender's switches has told it its floor.
+	// HasHeardSwitches means that each of the sender's switches has told it its watermark.
 	HasHeardSwitches bool
 }
 
@@ -73,7 +73,7 @@ type Marker struct {
 	Age time.Duration
 	// Scope lists the only tenant segments that a reflector must flush and offer. If it is empty, it means all.
 	Scope []fabric.VNI
-	// NeedsRoutes tells a switch that the reflectors may have lost live records below the floor. One without a
+	// NeedsRoutes tells a switch that the reflectors may have lost live records below the watermark. One without a
 	// table advertises the VMs of its racks before it answers.
 	NeedsRoutes bool
 }
@@ -148,8 +148,8 @@ func appendReplication(output writer, message Message) writer {
 			output = output.end()
 		}
 		return output
-	case *Suspects:
-		return output.putRecords(subtypeSuspects, &message.Origin, message.Records)
+	case *UnverifiedRecords:
+		return output.putRecords(subtypeUnverifiedRecords, &message.Origin, message.Records)
 	case *Denial:
 		return output.putRecords(subtypeDenial, nil, message.Records)
 	case *Gaps:
@@ -161,9 +161,9 @@ func appendReplication(output writer, message Message) writer {
 		return output.putDigests(subtypeSegmentsComplete, (*Offer)(message))
 	case *Introduction:
 		output = output.begin(subtypeIntroduction).putInteger(uint64(message.Incarnation), 8).putInteger(uint64(message.Uptime), 8).
-			putTimestamp(message.Floor).putCursor(message.Cursor)
+			putTimestamp(message.Watermark).putCursor(message.Cursor)
 	case *Progress:
-		output = output.begin(subtypeProgress).putCursor(message.Cursor).putTimestamp(message.Floor).
+		output = output.begin(subtypeProgress).putCursor(message.Cursor).putTimestamp(message.Watermark).
 			putTimestamp(message.VerifiedAt).putTimestamp(message.StoredAt).putBool(message.HasHeardSwitches)
 	case *Marker:
 		output, _ = putList(output.begin(subtypeMarker).putInteger(message.ID, 8), message.Asked, MaxListLength)
@@ -206,18 +206,18 @@ func (input *reader) readDigests(offer *Offer) *Offer {
 
 // replicationStorage holds the last decoded message of each type in this file.
 type replicationStorage struct {
-	follow       Follow
-	introduction Introduction
-	progress     Progress
-	offer        Offer
-	gaps         Gaps
-	suspects     Suspects
-	denial       Denial
-	marker       Marker
-	markerAck    MarkerAck
-	readiness    Readiness
-	numbering    Numbering
-	receipts     Receipts
+	follow            Follow
+	introduction      Introduction
+	progress          Progress
+	offer             Offer
+	gaps              Gaps
+	unverifiedRecords UnverifiedRecords
+	denial            Denial
+	marker            Marker
+	markerAck         MarkerAck
+	readiness         Readiness
+	numbering         Numbering
+	receipts          Receipts
 }
 
 // readReplication returns nil unless kind is a message of this file.
@@ -227,10 +227,10 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 		storage.follow.VNIs = readList(input, storage.follow.VNIs, isValidVNI)
 		input.require(len(storage.follow.VNIs) > 0)
 		return &storage.follow
-	case subtypeSuspects:
-		storage.suspects.Origin = Origin{fabric.Span{Start: input.readTimestamp(), End: input.readTimestamp()}, input.readBool(), input.readBool()}
-		input.readRecords(&storage.suspects.Records)
-		return &storage.suspects
+	case subtypeUnverifiedRecords:
+		storage.unverifiedRecords.Origin = Origin{fabric.Span{Start: input.readTimestamp(), End: input.readTimestamp()}, input.readBool(), input.readBool()}
+		input.readRecords(&storage.unverifiedRecords.Records)
+		return &storage.unverifiedRecords
 	case subtypeDenial:
 		input.readRecords(&storage.denial.Records)
 		return &storage.denial
@@ -242,13 +242,13 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 		return (*SegmentsComplete)(input.readDigests(&storage.offer))
 	case subtypeIntroduction:
 		storage.introduction = Introduction{
-			Incarnation: Incarnation(input.readInteger(8)), Uptime: time.Duration(input.readInteger(8)), Floor: input.readTimestamp(), Cursor: input.readCursor(),
+			Incarnation: Incarnation(input.readInteger(8)), Uptime: time.Duration(input.readInteger(8)), Watermark: input.readTimestamp(), Cursor: input.readCursor(),
 		}
 		input.require(storage.introduction.Incarnation != 0 && storage.introduction.Uptime >= 0)
 		return &storage.introduction
 	case subtypeProgress:
 		storage.progress = Progress{
-			Cursor: input.readCursor(), Floor: input.readTimestamp(), VerifiedAt: input.readTimestamp(), StoredAt: input.readTimestamp(),
+			Cursor: input.readCursor(), Watermark: input.readTimestamp(), VerifiedAt: input.readTimestamp(), StoredAt: input.readTimestamp(),
 			HasHeardSwitches: input.readBool(),
 		}
 		return &storage.progress

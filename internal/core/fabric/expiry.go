@@ -49,8 +49,8 @@ func (racks ExpiredRacks) Contains(rack RackID) bool { return racks[rack] != 0 }
 // AddressView presents the records of a table to operators and standard speakers. It is valid until the node's next input.
 type AddressView struct {
 	Expired ExpiredRacks
-	// Floor is the time below which tombstones are collected.
-	Floor Timestamp
+	// Watermark is the time below which tombstones are collected.
+	Watermark Timestamp
 }
 
 // Present returns record, or if its rack has expired, its timeout. Once that would be collected, record is no longer known.
@@ -58,7 +58,7 @@ func (view AddressView) Present(record Address, isKnown bool) (Address, bool) {
 	if !view.Expired.Contains(record.Location()) {
 		return record, isKnown
 	}
-	if record.Withdraw(view.Expired[record.Rack], true); record.IsCollectable(view.Floor) {
+	if record.Withdraw(view.Expired[record.Rack], true); record.IsCollectable(view.Watermark) {
 		return Address{}, false
 	}
 	return record, true

@@ -47,7 +47,7 @@ func TestViewPresentsExpiredAddressAsTimeout(t *testing.T) {
 	if presented, isKnown := view.Present(record, true); !isKnown || !presented.IsTimeout() || presented.Sequence != record.Sequence {
 		t.Errorf("got %+v, expected the timeout of %+v", presented, record)
 	}
-	view.Floor = Timestamp(2 * time.Hour)
+	view.Watermark = Timestamp(2 * time.Hour)
 	if presented, isKnown := view.Present(record, true); isKnown {
 		t.Errorf("got %+v below the floor, expected no record", presented)
 	}

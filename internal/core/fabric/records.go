@@ -30,7 +30,7 @@ func (key Key) Compare(other Key) int {
 type Address struct {
 	Key
 	Sequence Sequence `json:"sequence"`
-	// Revision orders the records of one Sequence, so that a rack never takes the number of a VM's next stay. It is
+	// Revision orders the records of one Sequence, so that a rack never takes the number of a VM's next location epoch. It is
 	// the fabric time of the claim, or zero if Sequence is that time.
 	Revision Timestamp `json:"revision,omitempty"`
 	Rack     RackID    `json:"rack"`

@@ -133,8 +133,8 @@ type StoreMetadata struct {
 type Retention struct {
 	// VerifiedAt is the last time at which the table was known to hold every tombstone.
 	VerifiedAt fabric.Timestamp
-	// Horizon is the time before which tombstones have been collected.
-	Horizon fabric.Timestamp
+	// Watermark is the time before which tombstones have been collected.
+	Watermark fabric.Timestamp
 	// Gaps has the times before VerifiedAt whose records the table may never have had.
 	Gaps fabric.Gaps
 }

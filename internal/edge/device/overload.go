@@ -38,14 +38,14 @@ func (d *Device) SampleOverload(now fabric.Instant) {
 	}
 }
 
-// GetPeerAllowance adds to allowance the time that peer is asked to wait.
-func (d *Device) GetPeerAllowance(now fabric.Instant, allowance bfd.Allowance, peer fabric.Endpoint) bfd.Allowance {
+// GetPeerGracePeriod adds to grace period the time that peer is asked to wait.
+func (d *Device) GetPeerGracePeriod(now fabric.Instant, gracePeriod bfd.GracePeriod, peer fabric.Endpoint) bfd.GracePeriod {
 	switch o := &d.hostOverload; {
 	case peer.IP == d.Config.Listen.IP:
 	case !d.HasTable:
-		allowance.Requested = startingExtraIntervals * d.Config.BFDInterval
+		gracePeriod.Requested = startingExtraIntervals * d.Config.BFDInterval
 	case o.overloadedAt != 0 && now.Sub(o.overloadedAt) < overloadLifetime && now.Sub(o.unservedAt) < OverloadGrace:
-		allowance.Requested = overloadExtraIntervals * d.Config.BFDInterval
+		gracePeriod.Requested = overloadExtraIntervals * d.Config.BFDInterval
 	}
-	return allowance
+	return gracePeriod
 }

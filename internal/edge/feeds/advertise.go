@@ -178,9 +178,9 @@ func (s *Set) abandonAdvertisements(now fabric.Instant) {
 	s.abandonRoutes(now, routes)
 }
 
-// abandonExpiredBatches gives up the routes from before the floor. The VM may have been deleted since, and its tombstone collected.
+// abandonExpiredBatches gives up the routes from before the watermark. The VM may have been deleted since, and its tombstone collected.
 func (s *Set) abandonExpiredBatches(now fabric.Instant) {
-	for a := &s.advertiser; len(a.batches) > 0 && a.batches[0].closedAt < s.client.GetFloor(); {
+	for a := &s.advertiser; len(a.batches) > 0 && a.batches[0].closedAt < s.client.GetWatermark(); {
 		routes := a.batches[0].routes
 		a.batches = slices.Delete(a.batches, 0, 1)
 		s.abandonRoutes(now, routes)
@@ -221,10 +221,10 @@ func (s *Set) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.Barr
 	}
 }
 
-// AdvertiseRoute queues route, whose record must not change afterwards. Its VM has been in the rack for stayLength.
-func (s *Set) AdvertiseRoute(now fabric.Instant, route *Route, stayLength time.Duration) {
+// AdvertiseRoute queues route, whose record must not change afterwards. Its VM has been in the rack for locationEpochLength.
+func (s *Set) AdvertiseRoute(now fabric.Instant, route *Route, locationEpochLength time.Duration) {
 	if s.advertiser.open = append(s.advertiser.open, route); !route.Record.IsWithdrawn() {
-		s.client.RecordRoute(now, stayLength)
+		s.client.RecordRoute(now, locationEpochLength)
 	}
 }
 

@@ -73,13 +73,13 @@ func (learner *Learner) FreezeAddress(now fabric.Instant, key fabric.Key, racks 
 func (learner *Learner) reportDeferral(now fabric.Instant, l *links.Link, key fabric.Key, record *fabric.Address) {
 	local, location := localKey{key, l.Rack}, record.Location()
 	if _, isFrozen := learner.frozen[local]; location != l.Rack && (isFrozen || location != fabric.NoRack && now < learner.conflicts[local].getNextAt()) {
-		learner.links.QueueVerdict(l, packet.NewDeferral(key))
+		learner.links.QueueAck(l, packet.NewDeferral(key))
 	}
 }
 
 // reportFrameDeferral answers only the rack's own announcements, so the guest's rate of frames does not matter.
 func (learner *Learner) reportFrameDeferral(now fabric.Instant, l *links.Link, key fabric.Key, record *fabric.Address, p *packet.Packet) {
-	if p.Presence.Announcement != 0 && !p.IsFromPort {
+	if p.LastSeen.Announcement != 0 && !p.IsFromPort {
 		learner.reportDeferral(now, l, key, record)
 	}
 }

@@ -85,6 +85,6 @@ func (learner *Learner) verifyReturnedRack(now fabric.Instant, w *rackWatch) {
 // MAC may have any number. The record of an expired rack stays instead, so that VM takes its number.
 func (learner *Learner) offerRenumbering(l *links.Link, claim, winner *fabric.Address) {
 	if _, isKnown := learner.tenants.GetAddressView().Present(*winner, true); !isKnown && !claim.IsWithdrawn() && claim.GetClaimTime() > winner.GetClaimTime() {
-		learner.links.QueueVerdict(l, packet.NewRenumbering(claim.Key, winner.Sequence))
+		learner.links.QueueAck(l, packet.NewRenumbering(claim.Key, winner.Sequence))
 	}
 }

@@ -52,7 +52,7 @@ func (learner *Learner) resumeJoinDeletions(now fabric.Instant, vni fabric.VNI) 
 
 // ResumeJoinTasks follows the arrival of the table of tenant.
 func (learner *Learner) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segment) {
-	learner.prober.hasBindings = learner.prober.hasBindings || tenant.Bindings != nil
+	learner.neighborCache.hasBindings = learner.neighborCache.hasBindings || tenant.Bindings != nil
 	tasks := learner.joinTasks[tenant.VNI()]
 	learner.forgetJoinTasks(tenant.VNI())
 	for _, t := range tasks {

@@ -12,7 +12,7 @@ import (
 	"bilvane.example/evpn/internal/edge/tenants"
 )
 
-// components are the other parts of the switch that a Learner and a Prober use.
+// components are the other parts of the switch that a Learner and a NeighborCache use.
 type components struct {
 	*device.Device
 	links   *links.Set
@@ -24,7 +24,7 @@ type components struct {
 // Learner has at most one task per address and rack. It implements feeds.Origin.
 type Learner struct {
 	components
-	prober *Prober
+	neighborCache *NeighborCache
 
 	tasks  map[localKey]*task
 	timers taskHeap
@@ -33,7 +33,7 @@ type Learner struct {
 	conflicts map[localKey]conflict
 	// joinTasks holds the tasks that started during the join of their tenant segment, among others that have ended.
 	joinTasks map[fabric.VNI][]*task
-	// joinDeletions holds the deletions whose verdict depends on the table of a join.
+	// joinDeletions holds the deletions whose ack depends on the table of a join.
 	joinDeletions map[localKey]packet.Announcement
 	// resumeAt paces runTasks after it used up its budget.
 	resumeAt fabric.Instant
@@ -54,9 +54,9 @@ type Learner struct {
 }
 
 // MakeLearner returns a learner without tasks. prober is to be made from it.
-func MakeLearner(d *device.Device, localLinks *links.Set, selector *paths.Selector, imported *tenants.Set, reflectors *feeds.Set, prober *Prober) Learner {
+func MakeLearner(d *device.Device, localLinks *links.Set, selector *paths.Selector, imported *tenants.Set, reflectors *feeds.Set, neighborCache *NeighborCache) Learner {
 	return Learner{
-		components: components{d, localLinks, selector, imported, reflectors}, prober: prober,
+		components: components{d, localLinks, selector, imported, reflectors}, neighborCache: neighborCache,
 		tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{},
 	}
 }
@@ -65,7 +65,7 @@ func MakeLearner(d *device.Device, localLinks *links.Set, selector *paths.Select
 func (learner *Learner) Advance(now fabric.Instant) fabric.Instant {
 	learner.advanceAging(now)
 	deadline := learner.runTasks(now)
-	learner.prober.advanceBindings(now)
+	learner.neighborCache.advanceBindings(now)
 	learner.advertiseStaticSegments(now)
 	return deadline
 }

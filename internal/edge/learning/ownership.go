@@ -68,7 +68,7 @@ func (claim ipClaim) join(other ipClaim) ipClaim {
 }
 
 // findPrevailingOwner returns the owner that keeps the IP of claim, a claim in the rack of l, while it answers. Its MAC is zero if there is none.
-func (prober *Prober) findPrevailingOwner(l *links.Link, tenant *tenants.Segment, claim ipClaim) fabric.Binding {
+func (neighborCache *NeighborCache) findPrevailingOwner(l *links.Link, tenant *tenants.Segment, claim ipClaim) fabric.Binding {
 	owner, isBound := tenant.Bindings.Get(claim.ip)
 	if record, _ := tenant.Get(claim.mac); record.IP.ToIP() == claim.ip {
 		claim.rank = max(claim.rank, fabric.RankUse)
@@ -79,28 +79,28 @@ func (prober *Prober) findPrevailingOwner(l *links.Link, tenant *tenants.Segment
 	if owner.MAC == 0 || owner.MAC == claim.mac || owner.IsWithdrawn() || claim.outranks(&owner) {
 		return fabric.Binding{}
 	}
-	if location, _ := tenant.GetLocation(owner.MAC); location == fabric.NoRack || !prober.canProbeRack(l, location) {
+	if location, _ := tenant.GetLocation(owner.MAC); location == fabric.NoRack || !neighborCache.canProbeRack(l, location) {
 		return fabric.Binding{}
 	}
 	return owner
 }
 
 // challengeOwner has owner, a result of findPrevailingOwner for claim, verified.
-func (prober *Prober) challengeOwner(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner *fabric.Binding, claim ipClaim) {
+func (neighborCache *NeighborCache) challengeOwner(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner *fabric.Binding, claim ipClaim) {
 	location, _ := tenant.GetLocation(owner.MAC)
-	prober.requestVerification(now, l, tenant, location, verification{owner: owner.MAC, ip: claim.ip, rival: claim.mac})
+	neighborCache.requestVerification(now, l, tenant, location, verification{owner: owner.MAC, ip: claim.ip, rival: claim.mac})
 }
 
 // deferClaim reports whether the claim of t loses to the owner of its IP. The task then sends no probe until that owner's record changes.
-func (prober *Prober) deferClaim(now fabric.Instant, t *bindingTask) bool {
+func (neighborCache *NeighborCache) deferClaim(now fabric.Instant, t *bindingTask) bool {
 	wasDeferred := t.isDeferred()
-	t.prevailing = prober.findPrevailingOwner(t.link, t.segment, t.getClaim())
+	t.prevailing = neighborCache.findPrevailingOwner(t.link, t.segment, t.getClaim())
 	if !t.isDeferred() || !mayBeDeclared(&t.prevailing) {
-		prober.releaseFrames(now, t)
+		neighborCache.releaseFrames(now, t)
 	}
 	switch {
 	case t.isDeferred():
-		prober.challengeOwner(now, t.link, t.segment, &t.prevailing, t.getClaim())
+		neighborCache.challengeOwner(now, t.link, t.segment, &t.prevailing, t.getClaim())
 		t.sequence, t.isNumbered, t.dueAt = 0, false, now.Add(getProbeTimeout(t.round))
 		t.round++
 	case wasDeferred:
@@ -123,40 +123,40 @@ func (t *bindingTask) isDue(now fabric.Instant) bool {
 
 // withholdFrame reports whether p, which makes claim, must reach no guest yet, because it would redirect the traffic of a
 // declared IP. t is the task of claim, or nil. It keeps a copy of p, in case the owner is silent or has no declaration.
-func (prober *Prober) withholdFrame(now fabric.Instant, t *bindingTask, owner *fabric.Binding, claim ipClaim, p *packet.Packet) bool {
+func (neighborCache *NeighborCache) withholdFrame(now fabric.Instant, t *bindingTask, owner *fabric.Binding, claim ipClaim, p *packet.Packet) bool {
 	if owner.MAC == 0 || !mayBeDeclared(owner) || claim.rank == fabric.RankDeclared {
 		return false
 	}
-	if prober.Counters.ClaimsWithheld++; t == nil {
+	if neighborCache.Counters.ClaimsWithheld++; t == nil {
 		return true
 	}
 	if owner.Rank == fabric.RankDeclared && claim.rank == fabric.RankUse {
-		prober.logDuplicate(now, t)
+		neighborCache.logDuplicate(now, t)
 	}
 	t.waiting.push(p)
 	return true
 }
 
-func (prober *Prober) releaseFrames(now fabric.Instant, t *bindingTask) {
+func (neighborCache *NeighborCache) releaseFrames(now fabric.Instant, t *bindingTask) {
 	for _, p := range t.waiting.takeAll() {
-		prober.ForwardFrame(now, t.link, t.segment, &p)
+		neighborCache.ForwardFrame(now, t.link, t.segment, &p)
 	}
 }
 
 // askRouteHolder follows an answer from binding. If another MAC has that IP in its route, it may have returned, and outrank the binding.
-func (prober *Prober) askRouteHolder(now fabric.Instant, l *links.Link, tenant *tenants.Segment, binding *fabric.Binding) {
+func (neighborCache *NeighborCache) askRouteHolder(now fabric.Instant, l *links.Link, tenant *tenants.Segment, binding *fabric.Binding) {
 	if holder, _ := tenant.FindOwner(binding.IP.ToIPv4()); !mayBeDeclared(binding) && holder.MAC != 0 && holder.MAC != binding.MAC {
-		prober.requestVerification(now, l, tenant, holder.Location(), verification{owner: holder.MAC, ip: binding.IP, rival: binding.MAC})
+		neighborCache.requestVerification(now, l, tenant, holder.Location(), verification{owner: holder.MAC, ip: binding.IP, rival: binding.MAC})
 	}
 }
 
 // AnnounceRouteIP follows record, which has the IP of another MAC's address. If a declaration holds that IP, record only makes a claim.
-func (prober *Prober) AnnounceRouteIP(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) {
+func (neighborCache *NeighborCache) AnnounceRouteIP(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) {
 	ip := record.IP.ToIP()
 	owner, _ := tenant.Bindings.Get(ip)
 	if location, _ := tenant.GetLocation(owner.MAC); owner.Rank != fabric.RankDeclared || owner.IsWithdrawn() || owner.MAC == record.MAC || location == fabric.NoRack {
-		prober.announceOwner(tenant, &fabric.Binding{BindingKey: fabric.BindingKey{VNI: record.VNI, IP: ip}, MAC: record.MAC}, record.Rack)
-	} else if l := prober.links.Find(record.Location()); l != nil {
-		prober.confirmBinding(now, l, tenant, ipClaim{mac: record.MAC, ip: ip})
+		neighborCache.announceOwner(tenant, &fabric.Binding{BindingKey: fabric.BindingKey{VNI: record.VNI, IP: ip}, MAC: record.MAC}, record.Rack)
+	} else if l := neighborCache.links.Find(record.Location()); l != nil {
+		neighborCache.confirmBinding(now, l, tenant, ipClaim{mac: record.MAC, ip: ip})
 	}
 }

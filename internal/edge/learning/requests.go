@@ -12,18 +12,18 @@ import (
 // unicast instead. The verification carries a copy, which the owner's switch floods if the owner is silent (journal/silent-ip-moves.md).
 
 // directRequest sends the multicast request p to owner alone.
-func (prober *Prober) directRequest(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, owner fabric.MAC) {
-	prober.Counters.RequestsDirected++
+func (neighborCache *NeighborCache) directRequest(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, owner fabric.MAC) {
+	neighborCache.Counters.RequestsDirected++
 	directed := copyFrame(p)
 	owner.AppendTo(directed.Frame[:0])
-	prober.forwarder.RouteUnicast(now, tenant, &directed, now)
+	neighborCache.forwarder.RouteUnicast(now, tenant, &directed, now)
 }
 
 // floodRequests floods the requests that wait for the check t.
-func (prober *Prober) floodRequests(now fabric.Instant, t *bindingTask) {
+func (neighborCache *NeighborCache) floodRequests(now fabric.Instant, t *bindingTask) {
 	for _, p := range t.waiting.takeAll() {
-		if prober.tenants.AdmitBroadcast(now, t.link, t.segment) {
-			prober.forwarder.FloodFrame(now, t.segment, &p)
+		if neighborCache.tenants.AdmitBroadcast(now, t.link, t.segment) {
+			neighborCache.forwarder.FloodFrame(now, t.segment, &p)
 		}
 	}
 }

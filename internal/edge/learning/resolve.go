@@ -12,15 +12,15 @@ import (
 
 // announceOwner corrects the neighbor caches in this switch's racks, which may hold an answer that it
 // gave before the record arrived (RFC 9161 section 3.2).
-func (prober *Prober) announceOwner(tenant *tenants.Segment, binding *fabric.Binding, ownerRack fabric.RackID) {
-	if !prober.HasTable || !tenant.IsComplete() || !tenant.HasLocalAddress() {
+func (neighborCache *NeighborCache) announceOwner(tenant *tenants.Segment, binding *fabric.Binding, ownerRack fabric.RackID) {
+	if !neighborCache.HasTable || !tenant.IsComplete() || !tenant.HasLocalAddress() {
 		return
 	}
-	prober.frame = packet.AppendBindingAnnouncement(prober.frame[:0], binding)
-	for _, rack := range prober.tenants.ListHostingRacks(tenant) {
+	neighborCache.frame = packet.AppendBindingAnnouncement(neighborCache.frame[:0], binding)
+	for _, rack := range neighborCache.tenants.ListHostingRacks(tenant) {
 		if l := rack.GetWorkingLink(); l != nil {
 			// The flag makes the owner's rack pass the frame to every port but the owner's.
-			prober.links.SendFrame(l, &packet.Packet{VNI: binding.VNI, IsFromPort: rack.ID == ownerRack, Frame: prober.frame})
+			neighborCache.links.SendFrame(l, &packet.Packet{VNI: binding.VNI, IsFromPort: rack.ID == ownerRack, Frame: neighborCache.frame})
 		}
 	}
 }
@@ -28,7 +28,7 @@ func (prober *Prober) announceOwner(tenant *tenants.Segment, binding *fabric.Bin
 // AnswerRequest answers a multicast ARP request or neighbor solicitation from the table, or passes it to the owner, and reports
 // whether it needs no flooding. Duplicate address detection is always flooded: an answer for a former
 // owner would make the new one give up the address.
-func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) bool {
+func (neighborCache *NeighborCache) AnswerRequest(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) bool {
 	arp, _ := packet.DecodeARP(p.Frame)
 	target, requester := arp.TargetIP.ToIP(), arp.SenderMAC
 	nd, isND := packet.DecodeND(p.Frame)
@@ -44,52 +44,52 @@ func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *t
 		request.unanswered = p
 	}
 	switch {
-	case location == fabric.NoRack || binding.MAC == requester || prober.paths.GetExpiredRacks().Contains(location):
+	case location == fabric.NoRack || binding.MAC == requester || neighborCache.paths.GetExpiredRacks().Contains(location):
 		return false
 	case request.unanswered != nil && len(p.Frame) > maxWaitingSize:
 		return false
-	case binding.Sequence != 0 && !prober.IsMeshComplete():
+	case binding.Sequence != 0 && !neighborCache.IsMeshComplete():
 		// The IP may have failed over to a MAC whose switches this one does not hear.
 		return false
-	case binding.Sequence != 0 && prober.paths.GetOrCreateRack(location).IsThirdParty():
+	case binding.Sequence != 0 && neighborCache.paths.GetOrCreateRack(location).IsThirdParty():
 		// No switch confirms a binding there, so the IP may have another owner by now.
 		return false
-	case !prober.requestVerification(now, l, tenant, location, request):
+	case !neighborCache.requestVerification(now, l, tenant, location, request):
 		return false
 	}
-	prober.askRouteHolder(now, l, tenant, &binding)
+	neighborCache.askRouteHolder(now, l, tenant, &binding)
 	switch {
 	case location == l.Rack:
 		return true
 	case request.unanswered != nil:
-		prober.directRequest(now, tenant, p, binding.MAC)
+		neighborCache.directRequest(now, tenant, p, binding.MAC)
 		return true
 	case isND:
-		prober.Counters.NDAnswered++
-		prober.frame = packet.AppendNDReply(prober.frame[:0], &nd, &binding)
+		neighborCache.Counters.NDAnswered++
+		neighborCache.frame = packet.AppendNDReply(neighborCache.frame[:0], &nd, &binding)
 	default:
-		prober.Counters.ARPAnswered++
-		prober.frame = packet.AppendARPReply(prober.frame[:0], &arp, binding.MAC)
+		neighborCache.Counters.ARPAnswered++
+		neighborCache.frame = packet.AppendARPReply(neighborCache.frame[:0], &arp, binding.MAC)
 	}
-	prober.links.Deliver(l, tenant.VNI(), prober.frame)
+	neighborCache.links.Deliver(l, tenant.VNI(), neighborCache.frame)
 	return true
 }
 
 // ForwardFrame answers or forwards p, a frame from the rack of l, and returns it to that rack if p.AwaitsReturn.
-func (prober *Prober) ForwardFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) {
+func (neighborCache *NeighborCache) ForwardFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) {
 	switch {
-	case prober.ReturnFrame(l, p):
+	case neighborCache.ReturnFrame(l, p):
 	case !packet.GetDestination(p.Frame).IsMulticast():
-		prober.forwarder.ForwardAndCache(now, tenant, p)
-	case !prober.AnswerRequest(now, l, tenant, p) && prober.tenants.AdmitBroadcast(now, l, tenant):
-		prober.forwarder.FloodFrame(now, tenant, p)
+		neighborCache.forwarder.ForwardAndCache(now, tenant, p)
+	case !neighborCache.AnswerRequest(now, l, tenant, p) && neighborCache.tenants.AdmitBroadcast(now, l, tenant):
+		neighborCache.forwarder.FloodFrame(now, tenant, p)
 	}
 }
 
 // ReturnFrame sends p back on l if p.AwaitsReturn, and reports whether that rack was its only destination.
-func (prober *Prober) ReturnFrame(l *links.Link, p *packet.Packet) bool {
+func (neighborCache *NeighborCache) ReturnFrame(l *links.Link, p *packet.Packet) bool {
 	if p.AwaitsReturn {
-		prober.links.SendFrame(l, &packet.Packet{VNI: p.VNI, IsFromPort: true, Frame: p.Frame})
+		neighborCache.links.SendFrame(l, &packet.Packet{VNI: p.VNI, IsFromPort: true, Frame: p.Frame})
 	}
 	return p.IsRackLocal || p.AwaitsReturn && !packet.GetDestination(p.Frame).IsMulticast()
 }

@@ -21,7 +21,7 @@ func (learner *Learner) RelayAnnouncement(now fabric.Instant, l *links.Link, key
 	for r := range learner.paths.ListSiblings(l.Rack) {
 		if !isSufficient || !r.IsReachable() {
 			learner.relayFrame(now, r, l, p, learner.IsOnline && r.IsReachable() && !isOverdue)
-			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
+			// A missed echo starts an isolation check, whose result may move the announcements to that sibling's link.
 			learner.paths.RequestEcho(now, r, learner.Config.BFDInterval)
 		}
 	}
@@ -34,11 +34,11 @@ func (learner *Learner) isLearningOverdue(now fabric.Instant, l *links.Link, key
 }
 
 func (learner *Learner) relayFrame(now fabric.Instant, sibling *paths.Remote, l *links.Link, p *packet.Packet, isOptional bool) {
-	seen, date := learner.getPresence(now, l, p), p.Presence
+	seen, date := learner.getLastSeen(now, l, p), p.LastSeen
 	date.SeenAt = seen.seenAt
 	learner.SendPacket(node.DataChannel, sibling.Endpoint, &packet.Packet{
-		Kind: packet.KindProbeRelay, Sender: learner.Config.RouterID, Rack: l.Rack, ReceivedAt: seen.receivedAt, Presence: date, VNI: p.VNI,
-		IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, IsNewStay: p.IsNewStay, IsDeclared: p.IsDeclared, IsOptional: isOptional, Frame: p.Frame,
+		Kind: packet.KindProbeRelay, Sender: learner.Config.RouterID, Rack: l.Rack, ReceivedAt: seen.receivedAt, LastSeen: date, VNI: p.VNI,
+		IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, IsNewLocationEpoch: p.IsNewLocationEpoch, IsDeclared: p.IsDeclared, IsOptional: isOptional, Frame: p.Frame,
 	})
 }
 
@@ -94,7 +94,7 @@ func (learner *Learner) RelayRoutes(now fabric.Instant) {
 
 // isRecentRoute is false for a route that has waited in a socket for so long that it could outlive its withdrawal.
 func (learner *Learner) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) bool {
-	return learner.GetAge(now, sequence).Abs() <= links.MaxPresenceAge
+	return learner.GetAge(now, sequence).Abs() <= links.MaxLastSeenAge
 }
 
 // ReceiveRelayedRoutes passes a sibling's routes to every feed, because the active one may be beyond the

@@ -35,26 +35,26 @@ func (learner *Learner) SnoopFrame(now fabric.Instant, l *links.Link, tenant *te
 		learner.snoopSourceIPv6(now, l, tenant, p)
 		return NoFinding
 	}
-	prober, claim, finding := learner.prober, newFrameClaim(p, asserted), NoFinding
+	neighborCache, claim, finding := learner.neighborCache, newFrameClaim(p, asserted), NoFinding
 	var owner fabric.Binding
 	if claim.rank != fabric.RankDeclared && asserted.Kind != packet.ClaimByDetection {
-		owner = prober.findPrevailingOwner(l, tenant, claim)
+		owner = neighborCache.findPrevailingOwner(l, tenant, claim)
 	}
 	var t *bindingTask
 	switch {
 	case asserted.MAC != claim.mac && asserted.MAC == owner.MAC:
 		return NoFinding
 	case asserted.MAC != claim.mac:
-		prober.verifyRival(now, l, tenant, asserted.MAC, claim.ip)
+		neighborCache.verifyRival(now, l, tenant, asserted.MAC, claim.ip)
 	case needsBinding(l, tenant, p, claim):
 		if finding = IPMayHaveMoved; changesBinding(tenant, claim, asserted) {
-			if t = prober.confirmBinding(now, l, tenant, claim); t != nil && !t.isDeferred() && owner.MAC != 0 {
-				prober.deferClaim(now, t)
+			if t = neighborCache.confirmBinding(now, l, tenant, claim); t != nil && !t.isDeferred() && owner.MAC != 0 {
+				neighborCache.deferClaim(now, t)
 				owner = t.prevailing
 			}
 		}
 	}
-	if prober.withholdFrame(now, t, &owner, claim, p) {
+	if neighborCache.withholdFrame(now, t, &owner, claim, p) {
 		return FrameWithheld
 	}
 	return finding
@@ -85,7 +85,7 @@ func (learner *Learner) selectRouteARP(l *links.Link, tenant *tenants.Segment, p
 	case !arp.IsGratuitous() && record.Location() == l.Rack && record.IP != 0 && record.IP != arp.TargetIP:
 		arp.SenderIP = record.IP
 	case !p.IsDeclared && arp.SenderIP != record.IP:
-		if owner := learner.prober.findPrevailingOwner(l, tenant, newFrameClaim(p, packet.DecodeIPClaim(p.Frame))); owner.MAC != 0 {
+		if owner := learner.neighborCache.findPrevailingOwner(l, tenant, newFrameClaim(p, packet.DecodeIPClaim(p.Frame))); owner.MAC != 0 {
 			arp.SenderIP = 0
 		}
 	}
@@ -103,7 +103,7 @@ func (t *task) getInheritedIP(record *fabric.Address) fabric.IPv4 {
 // confirmDisplacedIP probes for a binding of displaced, an IP that mac has used and for which its address has kept instead.
 func (learner *Learner) confirmDisplacedIP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, displaced, kept fabric.IPv4) {
 	if displaced != 0 && kept != 0 && displaced != kept {
-		learner.prober.confirmBinding(now, l, tenant, ipClaim{mac: mac, ip: displaced.ToIP()})
+		learner.neighborCache.confirmBinding(now, l, tenant, ipClaim{mac: mac, ip: displaced.ToIP()})
 	}
 }
 
@@ -124,14 +124,14 @@ func (learner *Learner) snoopSourceIPv6(now fabric.Instant, l *links.Link, tenan
 	claim := ipClaim{mac: packet.GetSource(p.Frame), ip: packet.GetSourceIPv6(p.Frame), rank: fabric.RankReply}
 	t := learner.tasks[localKey{fabric.Key{VNI: tenant.VNI(), MAC: claim.mac}, l.Rack}]
 	if t != nil && t.ip == 0 && !learner.hasProbeTargets(t) {
-		learner.prober.confirmBinding(now, l, tenant, claim)
+		learner.neighborCache.confirmBinding(now, l, tenant, claim)
 	}
 }
 
 // listProbeTargets returns the IPs besides t.ip at which the VM of t may answer.
 func (learner *Learner) listProbeTargets(t *task) []fabric.IP {
 	targets := t.segment.Bindings.ListByMAC(t.MAC)
-	for _, pending := range learner.prober.byMAC[t.localKey] {
+	for _, pending := range learner.neighborCache.byMAC[t.localKey] {
 		if !slices.Contains(targets, pending.ip) {
 			targets = append(targets, pending.ip)
 		}
@@ -152,7 +152,7 @@ func (learner *Learner) probeFurtherIPs(t *task, count int, getProbe func(index 
 	}
 	targets := learner.listProbeTargets(t)
 	for index := 0; len(targets) > 0 && index < max(count, len(targets)); index++ {
-		learner.prober.sendIPProbe(t.link, t.Key, getProbe(index%probesPerRound), targets[index%len(targets)])
+		learner.neighborCache.sendIPProbe(t.link, t.Key, getProbe(index%probesPerRound), targets[index%len(targets)])
 	}
 }
 
@@ -178,6 +178,6 @@ func (learner *Learner) ReceiveSearchReply(now fabric.Instant, l *links.Link, so
 		if claim.rank != fabric.RankDeclared {
 			claim.basis = basisSearch
 		}
-		learner.prober.confirmBinding(now, l, tenant, claim)
+		learner.neighborCache.confirmBinding(now, l, tenant, claim)
 	}
 }

@@ -56,18 +56,18 @@ type task struct {
 	isSenderIPStale bool
 	// expiredIP is an IP of the record that has timed out, and that the next route does not inherit.
 	expiredIP fabric.IPv4
-	// isFromFrame is false for a learning task that must renew the number even if the table has this stay.
+	// isFromFrame is false for a learning task that must renew the number even if the table has this location epoch.
 	isFromFrame bool
 	// isAwaitingClock means that the next round is due as soon as its answer can claim a number.
 	isAwaitingClock bool
 	// knownAt is a fabric time by which the table had knownSequence.
 	knownSequence fabric.Sequence
 	knownAt       fabric.Timestamp
-	// announcement is packet.Presence.Announcement of the VM's last frame.
+	// announcement is packet.Last-seen stamp.Announcement of the VM's last frame.
 	announcement uint32
 	// isAcknowledged means that the advertisement waits only for the join, whose table tells whether it has won.
 	isAcknowledged bool
-	// isAccepted means that the rack has been sent its verdict, and has not announced the VM again.
+	// isAccepted means that the rack has been sent its ack, and has not announced the VM again.
 	isAccepted bool
 	// isAwaitingIP means that the task has no IP to probe.
 	isAwaitingIP bool
@@ -85,7 +85,7 @@ type task struct {
 	// hasExpired means that agedRecord has outlasted the expiry of its rack, and the rack has not been asked for it since.
 	hasExpired bool
 
-	// route is what is being advertised, and isManaged whether the rack awaits a verdict on it.
+	// route is what is being advertised, and isManaged whether the rack awaits an ack on it.
 	route     feeds.Route
 	isManaged bool
 

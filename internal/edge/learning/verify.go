@@ -35,54 +35,54 @@ func IsSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.N
 // requestVerification follows a frame from the rack of l about an IP whose owner is in location. It reports false
 // if a wrong record would stay: no switch can probe the owner, or its withdrawal would not arrive.
 // It has no rate limit: it costs one unicast frame, and the owner's switch merges the requests for one IP into one task.
-func (prober *Prober) requestVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, location fabric.RackID, request verification) bool {
-	switch rack := prober.paths.GetOrCreateRack(location); {
+func (neighborCache *NeighborCache) requestVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, location fabric.RackID, request verification) bool {
+	switch rack := neighborCache.paths.GetOrCreateRack(location); {
 	case rack.IsThirdParty():
 		// That switch maintains its own routes.
 		_, isNextHop := rack.SelectVTEP()
-		return isNextHop && prober.IsOnline
-	case !prober.canProbeRack(l, location):
+		return isNextHop && neighborCache.IsOnline
+	case !neighborCache.canProbeRack(l, location):
 		return false
-	case prober.IsTracing:
+	case neighborCache.IsTracing:
 	case rack.GetWorkingLink() != nil:
-		prober.startVerification(now, rack.GetWorkingLink(), tenant, request)
+		neighborCache.startVerification(now, rack.GetWorkingLink(), tenant, request)
 	default:
-		prober.forwarder.RouteUnicast(now, tenant, prober.newSearchPacket(l, tenant, request), now)
+		neighborCache.forwarder.RouteUnicast(now, tenant, neighborCache.newSearchPacket(l, tenant, request), now)
 	}
 	return true
 }
 
 // canProbeRack reports whether a request for verification that follows a frame on l reaches a switch that can probe the VMs of location.
-func (prober *Prober) canProbeRack(l *links.Link, location fabric.RackID) bool {
-	rack := prober.paths.GetOrCreateRack(location)
-	return prober.IsOnline && !rack.IsThirdParty() && (rack.GetWorkingLink() != nil || location != l.Rack && prober.hasReachableNextHop(rack))
+func (neighborCache *NeighborCache) canProbeRack(l *links.Link, location fabric.RackID) bool {
+	rack := neighborCache.paths.GetOrCreateRack(location)
+	return neighborCache.IsOnline && !rack.IsThirdParty() && (rack.GetWorkingLink() != nil || location != l.Rack && neighborCache.hasReachableNextHop(rack))
 }
 
 // hasReachableNextHop reports whether frames for rack go to another switch that some reflector hears.
-func (prober *Prober) hasReachableNextHop(rack *paths.Rack) bool {
-	nextHop := prober.paths.SelectNextHop(rack, prober.Config.RouterID, 0)
+func (neighborCache *NeighborCache) hasReachableNextHop(rack *paths.Rack) bool {
+	nextHop := neighborCache.paths.SelectNextHop(rack, neighborCache.Config.RouterID, 0)
 	return nextHop != nil && nextHop.IsReachable()
 }
 
 // verifyRival follows a claim of ip for mac that starts no probe. If the table has another owner, that one is probed instead.
-func (prober *Prober) verifyRival(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
+func (neighborCache *NeighborCache) verifyRival(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
 	if binding, location := tenant.ResolveIP(ip); location != fabric.NoRack && binding.MAC != mac {
-		prober.requestVerification(now, l, tenant, location, verification{owner: binding.MAC, ip: ip, rival: mac})
+		neighborCache.requestVerification(now, l, tenant, location, verification{owner: binding.MAC, ip: ip, rival: mac})
 	}
 }
 
 // withdrawRival ends the answers for another owner of the IP of claim, or has it verified if it prevails. If that is in another
 // rack, its switches then probe it, and bind the IP again if it answers.
-func (prober *Prober) withdrawRival(now fabric.Instant, l *links.Link, tenant *tenants.Segment, claim ipClaim) {
-	if owner := prober.findPrevailingOwner(l, tenant, claim); owner.MAC != 0 {
-		prober.challengeOwner(now, l, tenant, &owner, claim)
-	} else if binding, location := tenant.ResolveIP(claim.ip); location != fabric.NoRack && binding.MAC != claim.mac && prober.IsOnline {
-		prober.withdrawIP(now, l, tenant, binding.MAC, claim.ip)
+func (neighborCache *NeighborCache) withdrawRival(now fabric.Instant, l *links.Link, tenant *tenants.Segment, claim ipClaim) {
+	if owner := neighborCache.findPrevailingOwner(l, tenant, claim); owner.MAC != 0 {
+		neighborCache.challengeOwner(now, l, tenant, &owner, claim)
+	} else if binding, location := tenant.ResolveIP(claim.ip); location != fabric.NoRack && binding.MAC != claim.mac && neighborCache.IsOnline {
+		neighborCache.withdrawIP(now, l, tenant, binding.MAC, claim.ip)
 	}
 }
 
 // newSearchPacket returns request as a probe. In ARP, its target MAC is the rival if there is one. An unanswered request follows it.
-func (prober *Prober) newSearchPacket(l *links.Link, tenant *tenants.Segment, request verification) *packet.Packet {
+func (neighborCache *NeighborCache) newSearchPacket(l *links.Link, tenant *tenants.Segment, request verification) *packet.Packet {
 	frame := packet.AppendIPProbe(nil, packet.GetSearchProbe(), request.owner, request.ip)
 	if arp, isARP := packet.DecodeARP(frame); isARP && request.rival != 0 {
 		arp.TargetMAC = request.rival
@@ -91,15 +91,15 @@ func (prober *Prober) newSearchPacket(l *links.Link, tenant *tenants.Segment, re
 	if request.unanswered != nil {
 		frame = append(frame, request.unanswered.Frame...)
 	}
-	return &packet.Packet{VNI: tenant.VNI(), Ingress: prober.Config.RouterID, SourceRack: l.Rack, Frame: frame}
+	return &packet.Packet{VNI: tenant.VNI(), Ingress: neighborCache.Config.RouterID, SourceRack: l.Rack, Frame: frame}
 }
 
 // ReceiveVerificationRequest reports whether it consumed p. Otherwise p is forwarded like any frame.
-func (prober *Prober) ReceiveVerificationRequest(now fabric.Instant, p *packet.Packet) bool {
+func (neighborCache *NeighborCache) ReceiveVerificationRequest(now fabric.Instant, p *packet.Packet) bool {
 	if !IsSearchMAC(packet.GetSource(p.Frame)) {
 		return false
 	}
-	l, tenant := prober.links.Find(p.Rack), prober.tenants.Find(p.VNI)
+	l, tenant := neighborCache.links.Find(p.Rack), neighborCache.tenants.Find(p.VNI)
 	if l == nil || tenant == nil || !l.IsWorking() {
 		return false
 	}
@@ -110,49 +110,49 @@ func (prober *Prober) ReceiveVerificationRequest(now fabric.Instant, p *packet.P
 	} else if arp.TargetMAC != request.owner {
 		request.rival = arp.TargetMAC
 	}
-	prober.frame = packet.AppendIPProbe(prober.frame[:0], packet.GetSearchProbe(), request.owner, request.ip)
-	if size := len(prober.frame); len(p.Frame) >= size+packet.EthernetHeaderSize {
-		request.unanswered = &packet.Packet{VNI: p.VNI, Ingress: prober.Config.RouterID, SourceRack: p.SourceRack, Frame: p.Frame[size:]}
+	neighborCache.frame = packet.AppendIPProbe(neighborCache.frame[:0], packet.GetSearchProbe(), request.owner, request.ip)
+	if size := len(neighborCache.frame); len(p.Frame) >= size+packet.EthernetHeaderSize {
+		request.unanswered = &packet.Packet{VNI: p.VNI, Ingress: neighborCache.Config.RouterID, SourceRack: p.SourceRack, Frame: p.Frame[size:]}
 	}
-	prober.startVerification(now, l, tenant, request)
+	neighborCache.startVerification(now, l, tenant, request)
 	return true
 }
 
-func (prober *Prober) startVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, request verification) {
-	_, current := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: request.owner}, l.Rack}, request.ip)
+func (neighborCache *NeighborCache) startVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, request verification) {
+	_, current := neighborCache.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: request.owner}, l.Rack}, request.ip)
 	binding, _ := tenant.Bindings.Get(request.ip)
 	switch {
 	case !request.ip.IsUnicast():
 	case request.rival != 0 && binding.MAC == request.rival:
-		prober.confirmBinding(now, l, tenant, ipClaim{mac: request.owner, ip: request.ip})
+		neighborCache.confirmBinding(now, l, tenant, ipClaim{mac: request.owner, ip: request.ip})
 	case current == nil || current.isFinished || current.purpose == bindingRefresh && current.round < unicastVerificationRounds:
-		current = prober.startBindingTask(now, l, tenant, request.owner, request.ip, bindingVerify)
+		current = neighborCache.startBindingTask(now, l, tenant, request.owner, request.ip, bindingVerify)
 	case current.purpose == bindingRefresh && now >= current.nextSearchAt:
 		// The owner has missed probes, and its address timeout keeps running.
 		current.nextSearchAt = now.Add(getProbeTimeout(0))
-		prober.searchOwner(now, current)
+		neighborCache.searchOwner(now, current)
 	}
 	if current == nil {
 		return
 	}
 	if current.hasRival = current.hasRival || request.rival != 0; request.unanswered != nil {
 		if current.waiting.push(request.unanswered); current.round > unicastVerificationRounds || current.purpose == bindingRefresh {
-			prober.floodRequests(now, current)
+			neighborCache.floodRequests(now, current)
 		}
 	}
 }
 
 // searchOwner broadcasts a probe for the IP of t, and the requests for it. It also ends the answers for that IP, unless a paused VM
 // could then not be probed any more.
-func (prober *Prober) searchOwner(now fabric.Instant, t *bindingTask) {
+func (neighborCache *NeighborCache) searchOwner(now fabric.Instant, t *bindingTask) {
 	if t.keepsProbeTarget() {
-		prober.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
+		neighborCache.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
 	}
-	prober.floodRequests(now, t)
-	if prober.tenants.AdmitBroadcast(now, t.link, t.segment) {
-		p := prober.newSearchPacket(t.link, t.segment, verification{owner: fabric.BroadcastMAC, ip: t.ip})
-		prober.links.Deliver(t.link, t.VNI, p.Frame)
-		prober.forwarder.FloodFrame(now, t.segment, p)
+	neighborCache.floodRequests(now, t)
+	if neighborCache.tenants.AdmitBroadcast(now, t.link, t.segment) {
+		p := neighborCache.newSearchPacket(t.link, t.segment, verification{owner: fabric.BroadcastMAC, ip: t.ip})
+		neighborCache.links.Deliver(t.link, t.VNI, p.Frame)
+		neighborCache.forwarder.FloodFrame(now, t.segment, p)
 	}
 }
 
@@ -167,57 +167,57 @@ func (t *bindingTask) keepsProbeTarget() bool {
 
 // withdrawIP makes every switch flood the requests for ip, unless another MAC than owner has bound it.
 // The tombstone has the lowest number that replaces the current record, so any later claim wins.
-func (prober *Prober) withdrawIP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
+func (neighborCache *NeighborCache) withdrawIP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
 	if binding, _ := tenant.Bindings.Get(ip); !binding.IsWithdrawn() {
-		prober.sendTombstone(now, l, tenant, owner, ip)
+		neighborCache.sendTombstone(now, l, tenant, owner, ip)
 	}
 }
 
 // sendTombstone is withdrawIP, and also renews a tombstone of owner.
-func (prober *Prober) sendTombstone(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
+func (neighborCache *NeighborCache) sendTombstone(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
 	binding, isKnown := tenant.Bindings.Get(ip)
 	if !isKnown {
 		binding = fabric.Binding{BindingKey: fabric.BindingKey{VNI: tenant.VNI(), IP: ip}, MAC: owner, Sequence: 1}
 	}
 	if binding.MAC == owner {
-		binding.Rack, binding.WithdrawnAt = l.Rack, prober.Clock.Read(now).Seconds()
-		prober.feeds.SendBinding(binding)
+		binding.Rack, binding.WithdrawnAt = l.Rack, neighborCache.Clock.Read(now).Seconds()
+		neighborCache.feeds.SendBinding(binding)
 	}
 }
 
 // SnoopThirdParty ends the answers for an IP that a host behind a third-party switch uses.
 // No switch can probe that host, so the IP gets no new binding.
-func (prober *Prober) SnoopThirdParty(now fabric.Instant, tenant *tenants.Segment, frame []byte) {
-	if prober.IsTracing {
+func (neighborCache *NeighborCache) SnoopThirdParty(now fabric.Instant, tenant *tenants.Segment, frame []byte) {
+	if neighborCache.IsTracing {
 		return
 	}
 	claim := packet.DecodeIPClaim(frame)
 	ip, mac := claim.IP, claim.MAC
 	if !ip.IsUnicast() || claim.Kind == packet.ClaimByDetection {
-		prober.verifyDestination(now, tenant, frame)
+		neighborCache.verifyDestination(now, tenant, frame)
 		return
 	}
 	binding, location := tenant.ResolveIP(ip)
-	l := prober.links.Find(location)
-	if stored, isBound := tenant.Bindings.Get(ip); isBound && stored.MAC != mac && prober.isUnattached(tenant, &stored) {
-		binding, l = stored, prober.findHostingLink(tenant)
+	l := neighborCache.links.Find(location)
+	if stored, isBound := tenant.Bindings.Get(ip); isBound && stored.MAC != mac && neighborCache.isUnattached(tenant, &stored) {
+		binding, l = stored, neighborCache.findHostingLink(tenant)
 	}
-	if l != nil && binding.MAC != mac && prober.tenants.AdmitLearning(now, l, tenant) {
-		prober.withdrawIP(now, l, tenant, binding.MAC, ip)
+	if l != nil && binding.MAC != mac && neighborCache.tenants.AdmitLearning(now, l, tenant) {
+		neighborCache.withdrawIP(now, l, tenant, binding.MAC, ip)
 	}
 }
 
 // isUnattached reports whether binding is live while its MAC is in none of the fabric's own racks. No switch is then
 // responsible for it, but it takes effect again when the MAC returns.
-func (prober *Prober) isUnattached(tenant *tenants.Segment, binding *fabric.Binding) bool {
+func (neighborCache *NeighborCache) isUnattached(tenant *tenants.Segment, binding *fabric.Binding) bool {
 	location, _ := tenant.GetLocation(binding.MAC)
-	return !binding.IsWithdrawn() && (location == fabric.NoRack || prober.paths.GetOrCreateRack(location).IsThirdParty())
+	return !binding.IsWithdrawn() && (location == fabric.NoRack || neighborCache.paths.GetOrCreateRack(location).IsThirdParty())
 }
 
 // findHostingLink returns a link whose rack has an address in tenant, or nil.
-func (prober *Prober) findHostingLink(tenant *tenants.Segment) *links.Link {
-	for _, rack := range prober.tenants.ListHostingRacks(tenant) {
-		if l := prober.links.Find(rack.ID); l != nil {
+func (neighborCache *NeighborCache) findHostingLink(tenant *tenants.Segment) *links.Link {
+	for _, rack := range neighborCache.tenants.ListHostingRacks(tenant) {
+		if l := neighborCache.links.Find(rack.ID); l != nil {
 			return l
 		}
 	}

@@ -38,7 +38,7 @@ type delayMonitor struct {
 func (monitor *delayMonitor) isUsable() bool { return monitor.best != delayUnmeasured }
 
 // measureDelay sends path requests to the rack until one round trip is fast.
-func (s *Set) measureDelay(now fabric.Instant, l *Link, allowance bfd.Allowance) {
+func (s *Set) measureDelay(now fabric.Instant, l *Link, gracePeriod bfd.GracePeriod) {
 	monitor, interval := &l.delay, s.Config.BFDInterval
 	if l.bfd.GetState() < bfd.Init {
 		*monitor = delayMonitor{}
@@ -47,9 +47,9 @@ func (s *Set) measureDelay(now fabric.Instant, l *Link, allowance bfd.Allowance)
 	if monitor.best == delayFast {
 		return
 	}
-	monitor.firstRequestedAt, monitor.slack = cmp.Or(monitor.firstRequestedAt, now), bfd.DetectMultiplier*allowance.Slack
+	monitor.firstRequestedAt, monitor.slack = cmp.Or(monitor.firstRequestedAt, now), bfd.DetectMultiplier*gracePeriod.Slack
 	lateAt := monitor.firstRequestedAt.Add(slowIntervals*interval + monitor.slack)
-	monitor.isLate = monitor.isLate || now > max(lateAt, allowance.Until) && !allowance.ShouldDefer(now, lateAt)
+	monitor.isLate = monitor.isLate || now > max(lateAt, gracePeriod.Until) && !gracePeriod.ShouldDefer(now, lateAt)
 	if now.Sub(monitor.requestedAt) >= interval*3/4 {
 		monitor.requestedAt = now
 		s.sendLinkEcho(now, l)

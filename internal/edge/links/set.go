@@ -23,9 +23,9 @@ type Topology interface {
 	HasSibling(rack fabric.RackID, state fabric.LinkState) bool
 	// IsExpiredWith reports whether the rack of own is expired if own is the record of this switch's link.
 	IsExpiredWith(own *fabric.Attachment) bool
-	// GetReach returns the result of the latest survey.
+	// GetReach returns the result of the latest isolation check.
 	GetReach() Reach
-	// KnowsOtherSwitch reports whether a survey could have a witness.
+	// KnowsOtherSwitch reports whether an isolation check could have a witness.
 	KnowsOtherSwitch() bool
 	// ReachesThirdParty reports whether some third-party switch is reachable.
 	ReachesThirdParty() bool
@@ -42,7 +42,7 @@ type Set struct {
 	// unscanned holds the links of list from maxScannedLinks on.
 	unscanned map[fabric.RackID]*Link
 	isDrained bool
-	// epoch is packet.Presence.Epoch.
+	// epoch is packet.Last-seen stamp.Epoch.
 	epoch uint32
 	// nextLeaseRequestAt is when the flood leases of all links are next requested.
 	nextLeaseRequestAt fabric.Instant

@@ -4,7 +4,7 @@ import (
 	"bilvane.example/evpn/internal/link/bfd"
 )
 
-// Reach is the share of a survey's witnesses that answered. Racks rank their links by it.
+// Reach is the share of an isolation check's witnesses that answered. Racks rank their links by it.
 type Reach uint8
 
 const (

@@ -12,14 +12,14 @@ import (
 func (s *Set) sendLinkEcho(now fabric.Instant, l *Link) {
 	l.echoRequestedAt = now
 	s.SendPacket(node.DataChannel, l.Address, &packet.Packet{
-		Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, HasRevisions: true, Presence: packet.Presence{Epoch: s.epoch},
+		Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, HasRevisions: true, LastSeen: packet.LastSeen{Epoch: s.epoch},
 	})
 }
 
-// IsDateRecent reports whether date, from the rack of l, is at most MaxPresenceAge old. Otherwise the rack
+// IsDateRecent reports whether date, from the rack of l, is at most MaxLastSeenAge old. Otherwise the rack
 // may lack a good token, and gets one.
-func (s *Set) IsDateRecent(now fabric.Instant, l *Link, date *packet.Presence) bool {
-	if age := now.Sub(fabric.Instant(date.SeenAt)); date.Epoch == s.epoch && age >= 0 && age <= MaxPresenceAge {
+func (s *Set) IsDateRecent(now fabric.Instant, l *Link, date *packet.LastSeen) bool {
+	if age := now.Sub(fabric.Instant(date.SeenAt)); date.Epoch == s.epoch && age >= 0 && age <= MaxLastSeenAge {
 		return true
 	}
 	if now.Sub(l.echoRequestedAt) >= s.Config.BFDInterval {
@@ -30,10 +30,10 @@ func (s *Set) IsDateRecent(now fabric.Instant, l *Link, date *packet.Presence) b
 
 // AreAnnouncementsCurrent is IsDateRecent for managed VMs. Undated ones that have waited precede the
 // return of the first token, which makes the link usable.
-func (s *Set) AreAnnouncementsCurrent(now fabric.Instant, l *Link, date *packet.Presence) bool {
+func (s *Set) AreAnnouncementsCurrent(now fabric.Instant, l *Link, date *packet.LastSeen) bool {
 	return date.Epoch == 0 && l.delay.isUsable() || s.IsDateRecent(now, l, date)
 }
 
-// MaxPresenceAge is below the shortest time in which a tombstone can be collected, so no datagram
+// MaxLastSeenAge is below the shortest time in which a tombstone can be collected, so no datagram
 // that has waited in a socket outlives its VM's withdrawal.
-const MaxPresenceAge = time.Second
+const MaxLastSeenAge = time.Second

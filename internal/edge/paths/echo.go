@@ -133,7 +133,7 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 		// A pause of either end has delayed the reply.
 		return
 	}
-	s.survey.countAnswer(r, sentAt)
+	s.isolationCheck.countAnswer(r, sentAt)
 	if !t.Acknowledge(now, sentAt) && !t.hasFailed() {
 		return
 	}
@@ -149,10 +149,10 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 	}
 }
 
-// AdvanceEchoes runs the timers of the tunnels and of the survey, and returns the next deadline.
-func (s *Selector) AdvanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
+// AdvanceEchoes runs the timers of the tunnels and of the isolation check, and returns the next deadline.
+func (s *Selector) AdvanceEchoes(now fabric.Instant, gracePeriod bfd.GracePeriod) fabric.Instant {
 	if now < s.echo.scanAt {
-		return min(s.echo.scanAt, s.advanceSurvey(now, allowance))
+		return min(s.echo.scanAt, s.advanceIsolationCheck(now, gracePeriod))
 	}
 	deadline := fabric.Never
 	// What the loop appends to watched has just been asked, and so has no deadline yet.
@@ -160,19 +160,19 @@ func (s *Selector) AdvanceEchoes(now fabric.Instant, allowance bfd.Allowance) fa
 		if ahead := index + scanPrefetchDistance; ahead < len(s.echo.watched) {
 			table.Prefetch(s.echo.watched[ahead])
 		}
-		deadline = min(deadline, s.watchTunnel(now, allowance, r))
+		deadline = min(deadline, s.watchTunnel(now, gracePeriod, r))
 	}
 	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *Remote) bool { return !r.tunnel.isWatched })
 	s.echo.scanAt = min(deadline, now.Add(time.Duration(len(s.echo.watched)/scanBatchSize)*scanPause))
-	deadline = min(deadline, s.advanceSurvey(now, allowance))
+	deadline = min(deadline, s.advanceIsolationCheck(now, gracePeriod))
 	s.sendFailureNotice(now)
 	return deadline
 }
 
 // watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
-func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *Remote) fabric.Instant {
+func (s *Selector) watchTunnel(now fabric.Instant, gracePeriod bfd.GracePeriod, r *Remote) fabric.Instant {
 	t, interval := &r.tunnel, s.Config.BFDInterval
-	if t.isVerified && now.Sub(t.verifiedAt) >= AnswerLifetime+allowance.Slack {
+	if t.isVerified && now.Sub(t.verifiedAt) >= AnswerLifetime+gracePeriod.Slack {
 		// No reflector will report this switch's failure, and sparse traffic detects it too late.
 		t.isVerified = false
 		s.updateRacksOf(now, r)
@@ -188,18 +188,18 @@ func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *R
 		return fabric.Never
 	}
 	roundTrip := s.getRoundTrip(r)
-	overdueAt := t.GetUnansweredTime().Add(min(roundTrip, s.DefaultRoundTrip+toleratedDelayIntervals*interval) + interval + allowance.Slack)
+	overdueAt := t.GetUnansweredTime().Add(min(roundTrip, s.DefaultRoundTrip+toleratedDelayIntervals*interval) + interval + gracePeriod.Slack)
 	if t.GetHealth(now, s.DefaultRoundTrip); now < overdueAt {
 		return fabric.Never
 	}
-	failsAt := max(t.GetUnansweredTime().Add(roundTrip+bfd.DetectMultiplier*interval+allowance.Slack), allowance.Until)
+	failsAt := max(t.GetUnansweredTime().Add(roundTrip+bfd.DetectMultiplier*interval+gracePeriod.Slack), gracePeriod.Until)
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
-		if allowance.ShouldDefer(now, failsAt) {
-			return allowance.GetReviewAt(now, failsAt)
+		if gracePeriod.ShouldDefer(now, failsAt) {
+			return gracePeriod.GetReviewAt(now, failsAt)
 		}
 		t.state, t.isVerified, t.retestedAt = tunnelFailed, false, now
 		s.Counters.TunnelFailures++
-		s.startSurvey(now)
+		s.startIsolationCheck(now)
 		s.suspectSibling(r)
 		s.testAlternatives(now, r)
 		s.Observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.ID})
@@ -207,12 +207,12 @@ func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *R
 		return fabric.Never
 	}
 	s.RequestEcho(now, r, interval*3/4)
-	if allowance.ShouldDefer(now, overdueAt) {
+	if gracePeriod.ShouldDefer(now, overdueAt) {
 		// Testing other switches now would only lengthen the run queue.
 		return t.GetRequestTime().Add(interval * 3 / 4)
 	}
-	t.state, s.survey.missedAt = tunnelOverdue, now
-	s.requestSurvey(now)
+	t.state, s.isolationCheck.missedAt = tunnelOverdue, now
+	s.requestIsolationCheck(now)
 	if repeatAt := t.GetRequestTime().Add(interval * 3 / 4); repeatAt < failsAt || now >= failsAt {
 		return repeatAt
 	}

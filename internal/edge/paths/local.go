@@ -33,7 +33,7 @@ func (s *Selector) HasSibling(rack fabric.RackID, state fabric.LinkState) bool {
 }
 
 // GetReach implements links.Topology.
-func (s *Selector) GetReach() links.Reach { return s.survey.reach }
+func (s *Selector) GetReach() links.Reach { return s.isolationCheck.reach }
 
 // KnowsOtherSwitch implements links.Topology.
 func (s *Selector) KnowsOtherSwitch() bool { return len(s.topology.remoteList) > 0 }

@@ -17,7 +17,7 @@ import (
 // noticeSpacing is the minimum time between two notices of one switch, each of which goes to every other.
 const noticeSpacing = 500 * time.Millisecond
 
-// failureNotices holds the siblings whose tunnels have failed, until a survey shows whose fault that is.
+// failureNotices holds the siblings whose tunnels have failed, until an isolation check shows whose fault that is.
 type failureNotices struct {
 	suspects []*Remote
 	sentAt   fabric.Instant
@@ -36,7 +36,7 @@ func (s *Selector) suspectSibling(r *Remote) {
 func (s *Selector) sendFailureNotice(now fabric.Instant) {
 	n := &s.notices
 	n.suspects = slices.DeleteFunc(n.suspects, func(r *Remote) bool { return s.topology.hasView || !r.IsReachable() || !r.tunnel.hasFailed() })
-	if len(n.suspects) == 0 || s.survey.isRunning || s.survey.reach != links.ReachTwoThirds || now.Sub(n.sentAt) < noticeSpacing || node.IsSaturated(s.Stall.Host, now) {
+	if len(n.suspects) == 0 || s.isolationCheck.isRunning || s.isolationCheck.reach != links.ReachTwoThirds || now.Sub(n.sentAt) < noticeSpacing || node.IsSaturated(s.Stall.Host, now) {
 		return
 	}
 	n.sentAt = now

@@ -64,7 +64,7 @@ func (s *Selector) SetView(now fabric.Instant, heard []fabric.RouterID, hasView 
 }
 
 // AdvanceRemovals ends the wait of a mass removal or of a return, and returns the next deadline.
-func (s *Selector) AdvanceRemovals(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
+func (s *Selector) AdvanceRemovals(now fabric.Instant, gracePeriod bfd.GracePeriod) fabric.Instant {
 	if slices.ContainsFunc(s.topology.returns, func(held heldReturn) bool { return held.isDue(now) }) {
 		s.updateReachability(now, false)
 	}
@@ -72,8 +72,8 @@ func (s *Selector) AdvanceRemovals(now fabric.Instant, allowance bfd.Allowance) 
 	case dueAt == 0:
 	case now < dueAt:
 		return dueAt
-	case allowance.ShouldDefer(now, dueAt):
-		return allowance.GetReviewAt(now, dueAt)
+	case gracePeriod.ShouldDefer(now, dueAt):
+		return gracePeriod.GetReviewAt(now, dueAt)
 	default:
 		s.updateReachability(now, true)
 	}

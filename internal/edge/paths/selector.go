@@ -15,12 +15,12 @@ type Selector struct {
 	links             *links.Set
 	onLocalAttachment AttachmentHandler
 
-	topology topology
-	echo     echoState
-	survey   survey
-	notices  failureNotices
-	search   pathState
-	losses   lossReports
+	topology       topology
+	echo           echoState
+	isolationCheck isolationCheck
+	notices        failureNotices
+	search         pathState
+	losses         lossReports
 	// hasNewPath is the next result of TakeNewPath.
 	hasNewPath bool
 }
@@ -64,12 +64,12 @@ func (s *Selector) TakeNewPath() bool {
 	return hasNewPath
 }
 
-// ReceiveControl handles the packets of surveys, path searches and failure notices, and ignores any other.
+// ReceiveControl handles the packets of isolation checks, path searches and failure notices, and ignores any other.
 func (s *Selector) ReceiveControl(now fabric.Instant, sender *Remote, p *packet.Packet) {
 	switch p.Kind {
 	case packet.KindEchoRequest:
 		if p.IsAlert {
-			s.requestSurvey(now)
+			s.requestIsolationCheck(now)
 		}
 	case packet.KindPathRequest:
 		s.receivePathRequest(now, sender, p)

@@ -23,13 +23,13 @@ func (s *Set) getRefusal(l *links.Link, key fabric.Key) packet.Refusal {
 // ReportRefusal tells the rack if a setting keeps its announcement of key from being accepted.
 func (s *Set) ReportRefusal(l *links.Link, key fabric.Key) {
 	if refusal := s.getRefusal(l, key); refusal != packet.NotRefused {
-		s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: refusal})
+		s.links.QueueAck(l, packet.Ack{Key: key, Refusal: refusal})
 	}
 }
 
-// ReportFrameRefusal is ReportRefusal for a frame that awaits a verdict.
+// ReportFrameRefusal is ReportRefusal for a frame that awaits an ack.
 func (s *Set) ReportFrameRefusal(l *links.Link, p *packet.Packet) {
-	if key := (fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}); p.Presence.Announcement != 0 && packet.IsValidKey(key) {
+	if key := (fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}); p.LastSeen.Announcement != 0 && packet.IsValidKey(key) {
 		s.ReportRefusal(l, key)
 	}
 }
@@ -41,15 +41,15 @@ func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, query *packet.Annou
 	if s.links.AdmitSegment(now, l, key.VNI) {
 		record, _ = s.Join(now, key.VNI).Get(key.MAC)
 	}
-	verdict := packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)}
-	if verdict.Refusal == packet.NotRefused && query.Sequence != 0 {
-		verdict.WinningSequence = record.Sequence
+	ack := packet.Ack{Key: key, Refusal: s.getRefusal(l, key)}
+	if ack.Refusal == packet.NotRefused && query.Sequence != 0 {
+		ack.WinningSequence = record.Sequence
 	}
-	if verdict.Refusal == packet.RefusedAddressLimit {
+	if ack.Refusal == packet.RefusedAddressLimit {
 		// The rack will not announce the VM, so this is the only refusal to count and log.
 		s.links.Refuse(now, l, key.VNI, links.RefusedAddress)
 	}
-	s.links.QueueVerdict(l, verdict)
+	s.links.QueueAck(l, ack)
 }
 
 // ReconfigureLink tells the rack of l about each of its addresses whose tenant segment configured permits or forbids anew.
@@ -60,12 +60,12 @@ func (s *Set) ReconfigureLink(l *links.Link, configured config.Link, onChange fu
 	for _, tenant := range s.List(func(tenant *Segment) bool { return l.IsPermitted(tenant.VNI()) != previous.IsPermitted(tenant.VNI()) }) {
 		tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
 			if key := (fabric.Key{VNI: tenant.VNI(), MAC: mac}); rack == l.Rack {
-				s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)})
+				s.links.QueueAck(l, packet.Ack{Key: key, Refusal: s.getRefusal(l, key)})
 				onChange(tenant, key)
 			}
 		})
 	}
-	s.links.FlushVerdicts(l)
+	s.links.FlushAcks(l)
 }
 
 // RefuseStickyAddress reports whether a third-party switch has advertised mac as static. A VM in the rack of l

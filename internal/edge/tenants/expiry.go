@@ -11,7 +11,7 @@ type expiredCount struct {
 
 // GetAddressView returns how the switch presents its records.
 func (s *Set) GetAddressView() fabric.AddressView {
-	return fabric.AddressView{Expired: s.paths.GetExpiredRacks(), Floor: s.GetFloor()}
+	return fabric.AddressView{Expired: s.paths.GetExpiredRacks(), Watermark: s.GetWatermark()}
 }
 
 // countExpired reads a table only after a change of the expired racks, or of its records in them.

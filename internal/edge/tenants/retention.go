@@ -6,7 +6,7 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 )
 
-// A collection scans the table, and every switch hears of a new floor at the same time. So each waits a
+// A collection scans the table, and every switch hears of a new watermark at the same time. So each waits a
 // random time of up to collectionSpread per address, which is about 1,000 times the cost of its scan.
 const collectionSpread, MaxCollectionDelay = 10 * time.Microsecond, 20 * time.Second
 
@@ -23,5 +23,5 @@ func (s *Set) CollectTombstones(now fabric.Instant) {
 	}
 }
 
-// GetFloor returns the fabric time below which tombstones may have been collected.
-func (s *Set) GetFloor() fabric.Timestamp { return s.replica.GetFloor() }
+// GetWatermark returns the fabric time below which tombstones may have been collected.
+func (s *Set) GetWatermark() fabric.Timestamp { return s.replica.GetWatermark() }

@@ -14,9 +14,9 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	restart, isRestarted := c.findStartup(at)
 	missed := -1
 	if isRestarted {
-		missed = c.vm.findAcknowledgedStay(restart.start)
+		missed = c.vm.findAcknowledgedLocationEpoch(restart.start)
 	}
-	isKnown, isMissed := c.isDurable(at, known.stay), missed > known.stay && own == fabric.NoRack && c.isDurable(at, missed)
+	isKnown, isMissed := c.isDurable(at, known.locationEpoch), missed > known.locationEpoch && own == fabric.NoRack && c.isDurable(at, missed)
 	if !isKnown && !isMissed {
 		return
 	}
@@ -25,40 +25,40 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 		return
 	}
 	isCopy := func(held heldRecord) bool {
-		mayBeReplaced := held.acknowledgedAt != 0 && c.vm.findStay(held.acknowledgedAt) < c.vm.findStay(at)
+		mayBeReplaced := held.acknowledgedAt != 0 && c.vm.findLocationEpoch(held.acknowledgedAt) < c.vm.findLocationEpoch(at)
 		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own && !mayBeReplaced) &&
 			(held.acknowledgedAt == 0 || !c.hasStoredTimeout(held.source, held.rack, interval{held.acknowledgedAt, at}))
 	}
 	// A location from before a deletion is no copy of the address that was created afterwards.
 	created := c.vm.findCreation(at)
 	isCurrentCopy := func(held heldRecord) bool {
-		return isCopy(held) && c.vm.findNextStay(created, held.rack, at) >= 0 && (own == fabric.NoRack || !c.isReplacedStay(held, known.stay, at))
+		return isCopy(held) && c.vm.findNextLocationEpoch(created, held.rack, at) >= 0 && (own == fabric.NoRack || !c.isReplacedLocationEpoch(held, known.locationEpoch, at))
 	}
 	var source *router
 	if isKnown {
 		source = c.findRequiredCopy(at, created, isCurrentCopy)
 	}
 	if source == nil && isMissed {
-		isMissedStay := c.newStayFilter(missed, at)
-		source = c.findRecoveryCopy(restart, func(held heldRecord) bool { return isCopy(held) && isMissedStay(held) })
+		isMissedLocationEpoch := c.newLocationEpochFilter(missed, at)
+		source = c.findRecoveryCopy(restart, func(held heldRecord) bool { return isCopy(held) && isMissedLocationEpoch(held) })
 	}
 	if source != nil {
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
 		return
 	}
-	if c.countCopyExcuse(c.classifyAbsence(at)); isKnown {
+	if c.countCopyExemption(c.classifyAbsence(at)); isKnown {
 		c.checkSlowCopy(at, isCurrentCopy)
 	}
 	for _, absence := range c.listAbsences(at) {
 		c.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), absence, isCopy, func(now fabric.Instant) bool {
-			return isKnown && c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
+			return isKnown && c.isDurable(now, known.locationEpoch) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
 		})
 	}
 }
 
-// isReplacedStay reports whether held is the location of a stay before the given one, and its source has another rack at at.
-func (c *routerCheck) isReplacedStay(held heldRecord, stay int, at fabric.Instant) bool {
-	if !held.source.isReflector || held.acknowledgedAt != 0 || c.findEarliestStay(held.source, held.knownAt) >= stay {
+// isReplacedLocationEpoch reports whether held is the location of a location epoch before the given one, and its source has another rack at at.
+func (c *routerCheck) isReplacedLocationEpoch(held heldRecord, locationEpoch int, at fabric.Instant) bool {
+	if !held.source.isReflector || held.acknowledgedAt != 0 || c.findEarliestLocationEpoch(held.source, held.knownAt) >= locationEpoch {
 		return false
 	}
 	logged := held.source.listLoggedEntries(c.vmIndex, c.vm)
@@ -90,19 +90,19 @@ func (c *routerCheck) listAbsences(at fabric.Instant) (absences []interval) {
 	return absences
 }
 
-// findCreation returns the index of the first stay since the last deletion before at.
+// findCreation returns the index of the first location epoch since the last deletion before at.
 func (v *vm) findCreation(at fabric.Instant) int {
-	index := v.findStay(at)
-	for index > 0 && v.stays[index-1].rack != fabric.NoRack {
+	index := v.findLocationEpoch(at)
+	for index > 0 && v.locationEpochs[index-1].rack != fabric.NoRack {
 		index--
 	}
 	return index
 }
 
-// findAcknowledgedStay returns the index of the last stay that was acknowledged before at, or 0.
-func (v *vm) findAcknowledgedStay(at fabric.Instant) int {
-	index := v.findStay(at)
-	for index > 0 && v.stays[index].acknowledgedAt >= at {
+// findAcknowledgedLocationEpoch returns the index of the last location epoch that was acknowledged before at, or 0.
+func (v *vm) findAcknowledgedLocationEpoch(at fabric.Instant) int {
+	index := v.findLocationEpoch(at)
+	for index > 0 && v.locationEpochs[index].acknowledgedAt >= at {
 		index--
 	}
 	return index
@@ -120,7 +120,7 @@ func (c *routerCheck) checkReimport(killedAt fabric.Instant, own fabric.RackID, 
 		if slices.ContainsFunc(c.entries[:index+1], func(held entry) bool { return held.start > killedAt && held.rack != fabric.NoRack }) {
 			return
 		}
-		if c.entries[index].period == nil && c.vm.findStay(at) == known.stay && c.vm.getRackAt(at) == own {
+		if c.entries[index].period == nil && c.vm.findLocationEpoch(at) == known.locationEpoch && c.vm.getRackAt(at) == own {
 			c.checkAbsence(at, known, own)
 		}
 	}

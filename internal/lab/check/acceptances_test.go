@@ -13,9 +13,9 @@ import (
 
 // The cases in this file fix how the checker uses the acceptances and loads that reflectors log.
 
-// repeatStayInIsolation returns the routes of two stays of managedVM in rack 2. Switch 3 sends the second at 2.01 s, while it is cut off.
+// repeatLocationEpochInIsolation returns the routes of two location epochs of managedVM in rack 2. Switch 3 sends the second at 2.01 s, while it is cut off.
 // Reflector 1 points to rack 2 from 3 s on, and logs no acceptance for that.
-func (s *script) repeatStayInIsolation() (earlier, isolated *fabric.Address) {
+func (s *script) repeatLocationEpochInIsolation() (earlier, isolated *fabric.Address) {
 	s.moveVM(100, managedVM, 2)
 	s.advertise(105, switch3, managedVM, 2, false)
 	s.setAddress(110, exclude(holders, reflector1), managedVM, 2)
@@ -55,7 +55,7 @@ func (s *script) advertiseBeforeDetection(isOneWay bool, acceptedAt milliseconds
 // Only reflector 1 keeps its disk. It was paused from 2 s, and loads the location from before the timeout.
 func (s *script) restartBesideStaleDisk() (withdrawal *fabric.Address) {
 	s.addFault(2000, 4950, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
-	s.truth.AddressTimeout = 2 * time.Second
+	s.oracle.AddressTimeout = 2 * time.Second
 	for _, l := range []history.Link{rack2Link3, rack2Link4} {
 		s.failLink(100, 3000, l)
 		s.setNextHop(120, allSwitches, l, false)
@@ -74,20 +74,20 @@ func (s *script) restartBesideStaleDisk() (withdrawal *fabric.Address) {
 
 var acceptanceCases = []violationCase{
 	{"reflector accepts the isolated route, and not that of an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		earlier, isolated := s.repeatStayInIsolation()
+		earlier, isolated := s.repeatLocationEpochInIsolation()
 		s.acceptRoute(3000, reflector1, switch3, choose(isBroken, isolated, earlier), node.SourceRoute)
 	}},
 	{"reflector copies the isolated route from another switch", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		earlier, isolated := s.repeatStayInIsolation()
+		earlier, isolated := s.repeatLocationEpochInIsolation()
 		s.acceptRoute(3000, reflector1, switch1, choose(isBroken, isolated, earlier), node.SourceSwitchCopy)
 	}},
 	{"isolated route arrives with a version that its switch has never logged", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		_, isolated := s.repeatStayInIsolation()
+		_, isolated := s.repeatLocationEpochInIsolation()
 		isolated.Revision++
 		s.acceptRoute(choose[milliseconds](isBroken, 3000, 2005), reflector1, switch3, isolated, node.SourceRoute)
 	}},
 	{"no reflector has accepted the isolated route before its switch repeats it", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		_, isolated := s.repeatStayInIsolation()
+		_, isolated := s.repeatLocationEpochInIsolation()
 		s.acceptRoute(choose[milliseconds](isBroken, 2015, 2005), reflector1, switch3, isolated, node.SourceRoute)
 	}},
 	{"removal is the isolated withdrawal, and no discard", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
@@ -100,35 +100,35 @@ var acceptanceCases = []violationCase{
 		s.acceptRoute(choose[milliseconds](isBroken, 3010, 2990), reflector2, reflector1, withdrawal, node.SourceMesh)
 		s.acceptRoute(3000, reflector1, switch3, withdrawal, node.SourceSwitchCopy)
 	}},
-	{"route from before the detection waits for the heal of a two-way partition", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route from before the detection waits for the heal of a two-way partition", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.advertiseBeforeDetection(!isBroken, 1600)
 	}},
-	{"route from before the detection arrives 500 ms after it left", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route from before the detection arrives 500 ms after it left", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.advertiseBeforeDetection(true, choose[milliseconds](isBroken, 1651, 1649))
 	}},
-	{"route from before the detection arrives later than its injected delay explains", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route from before the detection arrives later than its injected delay explains", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1100, 1200, history.Fault{Action: history.ActionImpair, Delay: 100 * time.Millisecond, Nodes: list(switch3)})
 		s.advertiseBeforeDetection(true, choose[milliseconds](isBroken, 1751, 1749))
 	}},
-	{"route from before the detection leaves a switch that loses every packet", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route from before the detection leaves a switch that loses every packet", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1100, 1200, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 1, 0.9), Nodes: list(switch3)})
 		s.advertiseBeforeDetection(true, 1600)
 	}},
-	{"route from before the detection reaches a later process", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route from before the detection reaches a later process", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		for _, id := range reflectors {
 			s.restart(choose[milliseconds](isBroken, 1060, 1040), id, nil)
 		}
 		s.advertiseBeforeDetection(true, 1600)
 	}},
-	{"reflector has accepted no timeout of the location on its kept disk", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+	{"reflector has accepted no timeout of the location on its kept disk", report.LostAddresses, exemptionCopiesLost, func(s *script, isBroken bool) {
 		withdrawal := s.restartBesideStaleDisk()
 		withdrawal.Rack = choose[fabric.RackID](isBroken, 1, 2)
 		for _, id := range reflectors {
 			s.acceptRoute(5150, id, switch5, withdrawal, node.SourceSwitchCopy)
 		}
 	}},
-	{"location that a kept disk has loaded is too recent to have timed out", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = choose(isBroken, 3*time.Second, 2*time.Second)
+	{"location that a kept disk has loaded is too recent to have timed out", report.LostAddresses, exemptionCopiesLost, func(s *script, isBroken bool) {
+		s.oracle.AddressTimeout = choose(isBroken, 3*time.Second, 2*time.Second)
 		s.addFault(0, 2000, history.Fault{Action: history.ActionFullDisk, Nodes: list(reflector1)})
 		s.moveVM(100, vmInRack2, 1)
 		s.setAddress(110, holders, vmInRack2, 1)
@@ -139,7 +139,7 @@ var acceptanceCases = []violationCase{
 		s.loadAddress(2110, reflector1, vmInRack2, 2)
 		s.setAddress(2500, holders, vmInRack2, 1)
 	}},
-	{"reflector accepts the timeout of a stored location after the answer", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+	{"reflector accepts the timeout of a stored location after the answer", report.LostAddresses, exemptionCopiesLost, func(s *script, isBroken bool) {
 		s.acceptRoute(choose[milliseconds](isBroken, 5310, 5290), reflector1, switch5, s.restartBesideStaleDisk(), node.SourceSwitchCopy)
 	}},
 }

@@ -47,12 +47,12 @@ func (c *routerCheck) checkAdvertisement(record *routeRecord, confirmedAt fabric
 		return
 	}
 	if _, isIsolated := c.router.findIsolation(record.Time); isIsolated {
-		c.exempted[excuseUndetectedRoute]++
+		c.exempted[exemptionUndetectedRoute]++
 		return
 	}
 	span, wasIsolated := c.router.findDetectableIsolation(confirmedAt)
 	// Aging has no confirmation: its check is the silence of a whole address timeout.
-	isAged := record.Flag != 0 && record.Time.Sub(span.end) >= c.truth.AddressTimeout
+	isAged := record.Flag != 0 && record.Time.Sub(span.end) >= c.oracle.AddressTimeout
 	if wasIsolated && !isAged && record.Time >= span.end {
 		c.addViolation(report.IsolatedAdvertisements, c.newAddressFinding(record.Time),
 			"advertised rack %d after reconnection, with no confirmation since %s s, when it was cut off", record.Rack, c.formatTime(confirmedAt))
@@ -62,7 +62,7 @@ func (c *routerCheck) checkAdvertisement(record *routeRecord, confirmedAt fabric
 // isBuffered reports whether a message that sender sent at sentAt, before it could detect isolation,
 // may wait in the socket of a paused reflector.
 func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolation isolation) bool {
-	undetected := interval{sentAt, isolation.start.Add(detectionAllowance)}
+	undetected := interval{sentAt, isolation.start.Add(detectionGracePeriod)}
 	return sentAt < isolation.detectedAt && slices.ContainsFunc(sender.reflectors, func(reflector *router) bool {
 		return c.wasPaused(reflector, undetected) && !c.isPartitionBlocking(sender, reflector, sentAt)
 	})
@@ -76,15 +76,15 @@ func (c *checker) wasPaused(r *router, span interval) bool {
 }
 
 // hasConnectedAdvertisement reports whether a switch advertised the same route as record by until, while it was not cut off
-// or its message could be buffered. The same route has the ID of record, or is from the same stay of the VM or later.
+// or its message could be buffered. The same route has the ID of record, or is from the same location epoch of the VM or later.
 func (c *routerCheck) hasConnectedAdvertisement(record *routeRecord, until fabric.Instant) bool {
-	index := c.vm.findStay(record.Time)
-	for index > 0 && c.vm.stays[index].rack != record.Rack {
+	index := c.vm.findLocationEpoch(record.Time)
+	for index > 0 && c.vm.locationEpochs[index].rack != record.Rack {
 		index--
 	}
 	return slices.ContainsFunc(c.vm.advertisements, func(other routeMessage) bool {
 		return other.Rack == record.Rack && other.Flag == record.Flag && other.Time <= until &&
-			(other.id == record.id || other.Time >= c.vm.stays[index].start) && c.mayReachReflector(other)
+			(other.id == record.id || other.Time >= c.vm.locationEpochs[index].start) && c.mayReachReflector(other)
 	})
 }
 
@@ -102,12 +102,12 @@ func (c *routerCheck) mayReachReflector(sent routeMessage) bool {
 }
 
 // mayPassBeforeDetection reports whether the sender of sent was cut off and did not have to know that yet, and sent can
-// have reached the checked router as excuse 2 allows: through a one-way partition, or within detectionAllowance.
+// have reached the checked router as exemption 2 allows: through a one-way partition, or within detectionGracePeriod.
 func (c *routerCheck) mayPassBeforeDetection(sent routeMessage) bool {
 	span, isIsolated := sent.sender.findIsolation(sent.Time)
 	isOpen := func(reflector *router) bool { return !c.isPartitionBlocking(sent.sender, reflector, sent.Time) }
 	return isIsolated && sent.Time < span.detectedAt &&
-		(sent.sender == c.router || span.end.Sub(span.start) < detectionAllowance || slices.ContainsFunc(sent.sender.reflectors, isOpen))
+		(sent.sender == c.router || span.end.Sub(span.start) < detectionGracePeriod || slices.ContainsFunc(sent.sender.reflectors, isOpen))
 }
 
 // isPartitionBlocking reports whether a partition certainly drops what sender sends to receiver at at.

@@ -13,7 +13,7 @@ import (
 func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) fabric.Instant {
 	if record.Flag == 0 && c.getHeldEntry(c.router, c.vmIndex, record.Time).rack == record.Rack &&
 		c.vm.hasStayed(record.Rack, interval{isolation.start, record.Time}) {
-		// The switch had this very stay from a reflector, so its appearance shows nothing new.
+		// The switch had this very location epoch from a reflector, so its appearance shows nothing new.
 		return fabric.Never
 	}
 	first := c.findFirstAcceptance(record)
@@ -29,15 +29,15 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 		return (sent.sender == first.sender || !first.isRoute()) && record.Time <= sent.Time && sent.Time <= first.at &&
 			c.isAcceptanceOf(first, sent) && c.hasPassedBeforeDetection(sent, first)
 	}) {
-		c.exempted[excuseUndetectedRoute]++
+		c.exempted[exemptionUndetectedRoute]++
 		return fabric.Never
 	}
 	return first.at
 }
 
-// hasStayed reports whether one stay of v in the rack id covers span, and its end.
+// hasStayed reports whether one location epoch of v in the rack id covers span, and its end.
 func (v *vm) hasStayed(id fabric.RackID, span interval) bool {
-	current := v.stays[v.findStay(span.end)]
+	current := v.locationEpochs[v.findLocationEpoch(span.end)]
 	return current.rack == id && current.start < span.start
 }
 
@@ -66,18 +66,18 @@ func (c *routerCheck) isAcceptanceOf(accepted *acceptance, sent routeMessage) bo
 		})
 }
 
-// hasPassedBeforeDetection decides excuse 2 for a route: it left before its sender had to detect the isolation, and did not
-// wait for the heal. So it arrived during the isolation, or within detectionAllowance of its start, or its path was open when it left.
+// hasPassedBeforeDetection decides exemption 2 for a route: it left before its sender had to detect the isolation, and did not
+// wait for the heal. So it arrived during the isolation, or within detectionGracePeriod of its start, or its path was open when it left.
 func (c *routerCheck) hasPassedBeforeDetection(sent routeMessage, accepted *acceptance) bool {
 	span, isIsolated := sent.sender.findDetectableIsolation(sent.Time)
 	if !isIsolated || sent.Time >= span.detectedAt {
 		return false
 	}
-	if accepted.at < max(span.end, span.start.Add(detectionAllowance)) {
+	if accepted.at < max(span.end, span.start.Add(detectionGracePeriod)) {
 		return true
 	}
 	output := c.physical.current.getNetwork(sent.Time).routers[sent.sender.index]
 	isOpen := output.loss < 1 && !c.isPartitionBlocking(sent.sender, accepted.receiver, sent.Time) && accepted.receiver.findLastStart(accepted.at).start <= sent.Time
-	transit := interval{sent.Time, sent.Time.Add(detectionAllowance + output.delay)}
-	return isOpen && (transit.contains(accepted.at) || c.wasPaused(accepted.receiver, interval{sent.Time, span.start.Add(detectionAllowance)}))
+	transit := interval{sent.Time, sent.Time.Add(detectionGracePeriod + output.delay)}
+	return isOpen && (transit.contains(accepted.at) || c.wasPaused(accepted.receiver, interval{sent.Time, span.start.Add(detectionGracePeriod)}))
 }

@@ -9,7 +9,7 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 )
 
-// The cases in this file fix which stay, route or log record the checker attributes a table change to.
+// The cases in this file fix which location epoch, route or log record the checker attributes a table change to.
 
 // sendOnFailedLink fails switch 3's own link at 2 s, and makes it send there at 3 s. It is cut off from isolatedAt,
 // and has no tunnel to its sibling.
@@ -24,15 +24,15 @@ func (s *script) sendOnFailedLink(action string, isolatedAt milliseconds) {
 }
 
 var attributionCases = []violationCase{
-	{"reflector that has stopped serving gets a missing address late", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"reflector that has stopped serving gets a missing address late", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.partition(0, 12000, "control", list(reflector1), nil)
 		s.restartWithLoss(1000, reflector1, "empty")
 		s.setServing(12100, reflector1, false)
 		s.setAddress(choose[milliseconds](isBroken, 13100, 12900), list(reflector1), vmInRack2, 2)
 		s.setServing(15000, reflector1, true)
 	}},
-	{"old disk's location in the switch's rack has not been replaced", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
-		s.truth.VMs[otherTenantVM].IsManaged = false
+	{"old disk's location in the switch's rack has not been replaced", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
+		s.oracle.VMs[otherTenantVM].IsManaged = false
 		s.moveVM(100, otherTenantVM, 1)
 		s.setAddress(110, list(switch5, reflector1, reflector2), otherTenantVM, 1)
 		s.setAddress(110, importers[:2], otherTenantVM, 1)
@@ -47,7 +47,7 @@ var attributionCases = []violationCase{
 		s.setAddress(2400, list(switch5, switch1, switch2, reflector1, reflector2), otherTenantVM, 3)
 		s.addStep(2400, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveSegment(now, otherVNI, node.SegmentComplete) })
 	}},
-	{"old disk had the address before the answer", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+	{"old disk had the address before the answer", report.LostAddresses, exemptionCopiesLost, func(s *script, isBroken bool) {
 		for _, id := range exclude(holders, reflector2) {
 			s.restartWithLoss(1000, id, "empty")
 		}
@@ -61,19 +61,19 @@ var attributionCases = []violationCase{
 		s.setAddress(1410, holders, vmInRack2, 2)
 	}},
 	{"timeout of a later stay is sent after the detection of an isolation", report.LostAddresses, "", func(s *script, isBroken bool) {
-		s.withdrawInterimStay(3210, switch3)
+		s.withdrawInterimLocationEpoch(3210, switch3)
 		s.addFault(3100, 3900, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: list(switch3), IsOneWay: true})
 		s.detectIsolation(choose[milliseconds](isBroken, 3200, 3220), switch3, reflectors)
 		s.advertise(3000, switch4, managedVM, 2, true)
 	}},
 	{"timeout of a later stay is sent into a two-way partition", report.LostAddresses, "", func(s *script, isBroken bool) {
-		s.withdrawInterimStay(3210, switch3)
+		s.withdrawInterimLocationEpoch(3210, switch3)
 		s.addFault(3100, 3900, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: list(switch3), IsOneWay: !isBroken})
 		s.detectIsolation(3220, switch3, reflectors)
 		s.advertise(3000, switch4, managedVM, 2, true)
 	}},
-	{"removal of an old disk's location is the deletion", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = time.Second
+	{"removal of an old disk's location is the deletion", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
+		s.oracle.AddressTimeout = time.Second
 		s.addFault(500, 6000, history.Fault{Action: history.ActionPause, Nodes: list(switch2)})
 		s.moveVM(100, managedVM, 2)
 		s.setAddress(110, holders, managedVM, 2)
@@ -91,7 +91,7 @@ var attributionCases = []violationCase{
 		s.setNextHop(2200, exclude(importers, switch2), history.Link{Rack: 1, Switch: switch2}, false)
 		s.setNextHop(6010, allSwitches, history.Link{Rack: 1, Switch: switch2}, true)
 	}},
-	{"route passes a one-way partition into a reflector that has stopped serving", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route passes a one-way partition into a reflector that has stopped serving", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)
 		s.setAddress(110, holders, managedVM, 2)
 		s.moveVM(200, managedVM, 1)
@@ -106,7 +106,7 @@ var attributionCases = []violationCase{
 		s.setAddress(4110, holders, managedVM, 1)
 		s.setServing(4500, reflector1, true)
 	}},
-	{"withdrawal of another rack is sent after the detection", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"withdrawal of another rack is sent after the detection", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, importers[2:]...)
 		s.moveVM(1800, managedVM, 2)
 		s.moveVM(1900, managedVM, fabric.NoRack)
@@ -137,7 +137,7 @@ var attributionCases = []violationCase{
 		s.addStep(2010, list(switch1), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, node.DropNoNextHop) })
 		s.receive(2001, choose(isBroken, s.send(2000, 2), frame), rack2Link3, testVNI)
 	}},
-	{"old disk is loaded after the answer", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+	{"old disk is loaded after the answer", report.LostAddresses, exemptionCopiesLost, func(s *script, isBroken bool) {
 		for _, id := range exclude(holders, reflector2) {
 			s.restartWithLoss(1000, id, "empty")
 		}

@@ -33,7 +33,7 @@ func newSyntheticHistory(b *testing.B) *syntheticHistory {
 	source.Faults = nil
 	schedule := plan.Build(topology.Build(source, 20000))
 	run := &history.Run{LoadStart: fabric.Instant(time.Second), SettledAt: fabric.Instant(time.Second + schedule.SettledAt)}
-	return &syntheticHistory{newModel(NewTruth(schedule), run.LoadStart), b, b.TempDir(), run}
+	return &syntheticHistory{newModel(NewOracle(schedule), run.LoadStart), b, b.TempDir(), run}
 }
 
 // addRestart kills targets for 1 ms.
@@ -73,7 +73,7 @@ func (h *syntheticHistory) writeLogs(r *router) {
 	recorder, faults, at := h.openLog(r, 1), h.run.Faults, h.run.LoadStart
 	recorder.ObserveServing(1, true)
 	recorder.Checkpoint(1, table)
-	for _, event := range h.truth.Events {
+	for _, event := range h.oracle.Events {
 		at = max(at, h.run.LoadStart.Add(event.At+20*time.Millisecond))
 		for ; len(faults) > 0 && faults[0].StartedAt <= at; faults = faults[1:] {
 			if at = max(at, faults[0].UndoneAt); slices.Contains(faults[0].Nodes, r.ID) {
@@ -83,7 +83,7 @@ func (h *syntheticHistory) writeLogs(r *router) {
 			}
 			h.writeRoutes(recorder, r, faults[0].UndoneAt)
 		}
-		if key := h.truth.VMs[event.VM].Key; isImported(key.VNI) {
+		if key := h.oracle.VMs[event.VM].Key; isImported(key.VNI) {
 			recorder.ObserveAddress(at, key, event.Rack)
 		}
 	}
@@ -100,7 +100,7 @@ func (h *syntheticHistory) writeTable(recorder *history.Recorder, r *router, now
 		}
 		for _, index := range current.vms {
 			if rack := h.vms[index].getRackAt(now.Add(-20 * time.Millisecond)); rack != fabric.NoRack && index != omitted {
-				recorder.ObserveAddress(now, h.truth.VMs[index].Key, rack)
+				recorder.ObserveAddress(now, h.oracle.VMs[index].Key, rack)
 			}
 		}
 		if !r.isReflector {
@@ -112,9 +112,9 @@ func (h *syntheticHistory) writeTable(recorder *history.Recorder, r *router, now
 
 // writeRoutes makes each switch advertise all VMs of its racks again, and one reflector acknowledge each.
 func (h *syntheticHistory) writeRoutes(recorder *history.Recorder, r *router, now fabric.Instant) {
-	for index, source := range h.truth.VMs {
+	for index, source := range h.oracle.VMs {
 		switch {
-		case r.isReflector && index%len(h.reflectors) == r.index && len(h.vms[index].stays) == 1:
+		case r.isReflector && index%len(h.reflectors) == r.index && len(h.vms[index].locationEpochs) == 1:
 			recorder.ObserveAcknowledgement(now, source.Key, source.Rack)
 		case r.hasRack(source.Rack):
 			recorder.ObserveConfirmation(now, source.Key, source.Rack)
@@ -133,7 +133,7 @@ func (h *syntheticHistory) runBenchmark(isExpected func(*report.Report) bool) {
 		h.benchmark.Fatal(err)
 	}
 	h.benchmark.Cleanup(func() { _ = logs.Close() })
-	input := &Input{Truth: h.truth, Run: h.run, Logs: logs.Logs}
+	input := &Input{Oracle: h.oracle, Run: h.run, Logs: logs.Logs}
 	h.model = nil
 	debug.FreeOSMemory()
 	for h.benchmark.Loop() {

@@ -101,7 +101,7 @@ func (w *worker) checkConsecutiveLosses(id fabric.RackID, losses []broadcastLoss
 	}
 	if duration := losses[len(losses)-1].sentAt.Sub(losses[0].sentAt); duration > broadcastDeadline {
 		if w.addExemption(report.LateBroadcasts, reason); hasPhysicalPath(reason) {
-			w.excusedGaps["broadcast_gap_ms"] = append(w.excusedGaps["broadcast_gap_ms"], convertToMilliseconds(duration))
+			w.exemptGaps["broadcast_gap_ms"] = append(w.exemptGaps["broadcast_gap_ms"], convertToMilliseconds(duration))
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (w *worker) checkConsecutiveLosses(id fabric.RackID, losses []broadcastLoss
 // had a physical path and met no re-election.
 func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []broadcastLoss) []broadcastLoss {
 	target, broadcasts, isMismatched := &w.racks[id], host.segment.broadcasts, false
-	flightTime := flightAllowance + w.truth.SiteRTT
+	flightTime := flightGracePeriod + w.oracle.SiteRTT
 	for _, index := range broadcasts[sort.Search(len(broadcasts), func(index int) bool { return w.packets[broadcasts[index]].sentAt >= host.start }):] {
 		sent := &w.packets[index]
 		if sent.sentAt >= host.end {

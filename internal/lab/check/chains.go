@@ -21,12 +21,12 @@ func (c *checker) listOutages(current recovery, source *router) []interval {
 }
 
 // hasTimedOut reports whether one of outages lasted for the recovery timeout, until at most
-// connectionAllowance and two round trips before the answer of current.
+// connectionGracePeriod and two round trips before the answer of current.
 func (c *checker) hasTimedOut(current recovery, source *router, outages []interval) bool {
-	allowance := connectionAllowance + 2*c.measureRoundTrip(c.getChains().getNetwork(current.end), current.node, source)
+	gracePeriod := connectionGracePeriod + 2*c.measureRoundTrip(c.getChains().getNetwork(current.end), current.node, source)
 	return slices.ContainsFunc(outages, func(outage interval) bool {
 		end := min(outage.end, current.end)
-		return end.Sub(outage.start) >= c.truth.RecoveryTimeout && current.end.Sub(end) <= allowance
+		return end.Sub(outage.start) >= c.oracle.RecoveryTimeout && current.end.Sub(end) <= gracePeriod
 	})
 }
 
@@ -56,7 +56,7 @@ func (c *checker) measureEvidenceTime(state *network, node, source *router) time
 		if from.Site == to.Site {
 			return state.routers[from.index].delay
 		}
-		return state.routers[from.index].delay + c.truth.SiteRTT/2
+		return state.routers[from.index].delay + c.oracle.SiteRTT/2
 	}
 	isSession := func(a, b *router) bool {
 		return (a.isReflector && b.isReflector || slices.Contains(a.reflectors, b) || slices.Contains(b.reflectors, a)) && state.isHopWorking(a, b)
@@ -86,11 +86,11 @@ func (c *checker) measureRoundTrip(state *network, node, source *router) time.Du
 			relayDelay = max(relayDelay, state.routers[relay.index].delay)
 		}
 	}
-	return c.truth.SiteRTT + state.routers[node.index].delay + state.routers[source.index].delay + 2*relayDelay
+	return c.oracle.SiteRTT + state.routers[node.index].delay + state.routers[source.index].delay + 2*relayDelay
 }
 
 // hasChain reports whether configured sessions through running reflectors join node to source. The kill of node
-// itself breaks no chain, or a long one would excuse every answer that follows it at once.
+// itself breaks no chain, or a long one would exempt every answer that follows it at once.
 func (c *checker) hasChain(state *network, node, source *router) bool {
 	if state.hasFlags(node, flagPaused) || state.hasFlags(source, flagStopped) {
 		return false

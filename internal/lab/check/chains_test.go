@@ -14,7 +14,7 @@ import (
 // skipAfterHeal makes reflector 1 serve at 1.3 s without vmInRack2. It is cut off from 0 to 2 s, except for a heal from 600 ms.
 // Either part of the outage is shorter than the recovery timeout.
 func (s *script) skipAfterHeal(duration milliseconds) {
-	s.truth.RecoveryTimeout = time.Second
+	s.oracle.RecoveryTimeout = time.Second
 	s.isolate(0, 600, reflector1)
 	s.isolate(600+duration, 2000, reflector1)
 	s.restartWithLoss(1000, reflector1, "empty")
@@ -34,46 +34,46 @@ func (s *script) delayOutput(start, end milliseconds, delay time.Duration, targe
 }
 
 var chainCases = []violationCase{
-	{"heal lasts for a probe interval", report.LostAddresses, excuseBriefChain, func(s *script, isBroken bool) {
+	{"heal lasts for a probe interval", report.LostAddresses, exemptionBriefChain, func(s *script, isBroken bool) {
 		s.skipAfterHeal(choose[milliseconds](isBroken, 50, 49.9))
 	}},
-	{"heal lasts for a probe interval and the round trip between sites", report.LostAddresses, excuseBriefChain, func(s *script, isBroken bool) {
-		s.truth.SiteRTT, s.truth.Reflectors[0].Site = 20*time.Millisecond, 1
+	{"heal lasts for a probe interval and the round trip between sites", report.LostAddresses, exemptionBriefChain, func(s *script, isBroken bool) {
+		s.oracle.SiteRTT, s.oracle.Reflectors[0].Site = 20*time.Millisecond, 1
 		s.skipAfterHeal(choose[milliseconds](isBroken, 70, 69.9))
 	}},
-	{"chain stays within one site", report.LostAddresses, excuseBriefChain, func(s *script, isBroken bool) {
-		s.truth.SiteRTT, s.truth.Reflectors[0].Site, s.truth.Switches[0].Site = 20*time.Millisecond, 1, choose[fabric.SiteID](isBroken, 1, 0)
+	{"chain stays within one site", report.LostAddresses, exemptionBriefChain, func(s *script, isBroken bool) {
+		s.oracle.SiteRTT, s.oracle.Reflectors[0].Site, s.oracle.Switches[0].Site = 20*time.Millisecond, 1, choose[fabric.SiteID](isBroken, 1, 0)
 		s.skipAfterHeal(50)
 	}},
-	{"heal lasts for a probe interval and the injected delay of both ends", report.LostAddresses, excuseBriefChain, func(s *script, isBroken bool) {
+	{"heal lasts for a probe interval and the injected delay of both ends", report.LostAddresses, exemptionBriefChain, func(s *script, isBroken bool) {
 		s.delayOutput(0, 900, 30*time.Millisecond, holders...)
 		s.skipAfterHeal(choose[milliseconds](isBroken, 110, 109.9))
 	}},
-	{"delay ends during the heal", report.LostAddresses, excuseBriefChain, func(s *script, isBroken bool) {
+	{"delay ends during the heal", report.LostAddresses, exemptionBriefChain, func(s *script, isBroken bool) {
 		s.delayOutput(0, choose[milliseconds](isBroken, 659, 660), 30*time.Millisecond, reflector1)
 		s.skipAfterHeal(60)
 	}},
-	{"slow reflector is no part of the chain", report.LostAddresses, excuseBriefChain, func(s *script, isBroken bool) {
+	{"slow reflector is no part of the chain", report.LostAddresses, exemptionBriefChain, func(s *script, isBroken bool) {
 		s.delayOutput(0, 900, 100*time.Millisecond, choose(isBroken, reflector2, reflector1))
 		s.skipAfterHeal(50)
 	}},
-	{"heal lasts for a probe interval, the round trip through a relay and its report", report.LostAddresses, excuseBriefChain, func(s *script, isBroken bool) {
-		s.truth.SiteRTT, s.truth.Reflectors[0].Site = 20*time.Millisecond, 1
+	{"heal lasts for a probe interval, the round trip through a relay and its report", report.LostAddresses, exemptionBriefChain, func(s *script, isBroken bool) {
+		s.oracle.SiteRTT, s.oracle.Reflectors[0].Site = 20*time.Millisecond, 1
 		s.relayThroughReflector2()
 		s.skipAfterHeal(choose[milliseconds](isBroken, 80, 79.9))
 	}},
-	{"outage with a brief heal is shorter than the recovery timeout", report.LostAddresses, excuseBriefChain, func(s *script, isBroken bool) {
+	{"outage with a brief heal is shorter than the recovery timeout", report.LostAddresses, exemptionBriefChain, func(s *script, isBroken bool) {
 		s.skipAfterHeal(10)
 		s.run.Faults[0].StartedAt = choose[milliseconds](isBroken, 301, 300).toInstant()
 	}},
 }
 
 func TestBriefChainIsCountedOnlyWhereItIsNeeded(t *testing.T) {
-	for timeout, expected := range map[time.Duration]string{time.Second: excuseBriefChain, 600 * time.Millisecond: excuseCopyUnreachable} {
+	for timeout, expected := range map[time.Duration]string{time.Second: exemptionBriefChain, 600 * time.Millisecond: exemptionCopyUnreachable} {
 		s := newScript()
 		s.skipAfterHeal(10)
-		s.truth.RecoveryTimeout = timeout
-		if exempted := s.check(t).Exempted; exempted[expected] != 1 || exempted[excuseBriefChain]+exempted[excuseCopyUnreachable] != 1 {
+		s.oracle.RecoveryTimeout = timeout
+		if exempted := s.check(t).Exempted; exempted[expected] != 1 || exempted[exemptionBriefChain]+exempted[exemptionCopyUnreachable] != 1 {
 			t.Errorf("recovery timeout %v: the exemptions are %v, expected only one of item 1, under %s", timeout, exempted, expected)
 		}
 	}

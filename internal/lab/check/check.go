@@ -23,8 +23,8 @@ const (
 	// restartDeadline is how long a restarted switch may catch up. A restarted reflector must relay withdrawals and
 	// moves within imported tenant segments after relayDeadline, and answer joins after joinDeadline.
 	restartDeadline, relayDeadline, joinDeadline = 10 * time.Second, 2 * time.Second, 5 * time.Second
-	// detectionAllowance is how long a node may take to notice a silent failure.
-	detectionAllowance = 500 * time.Millisecond
+	// detectionGracePeriod is how long a node may take to notice a silent failure.
+	detectionGracePeriod = 500 * time.Millisecond
 )
 
 // bytesPerWorker keeps a small history on the calling goroutine.
@@ -104,12 +104,12 @@ func Check(input *Input) (*report.Report, error) {
 }
 
 func newChecker(input *Input) (*checker, error) {
-	for index, source := range input.Truth.VMs {
-		if expected := input.Truth.VMs[0].Key.MAC + fabric.MAC(index); source.Key.MAC != expected {
+	for index, source := range input.Oracle.VMs {
+		if expected := input.Oracle.VMs[0].Key.MAC + fabric.MAC(index); source.Key.MAC != expected {
 			return nil, fmt.Errorf("VM %d of the ground truth has MAC %v, expected %v", index, source.Key.MAC, expected)
 		}
 	}
-	c := &checker{model: newModel(input.Truth, input.Run.LoadStart), run: input.Run, missing: input.Missing}
+	c := &checker{model: newModel(input.Oracle, input.Run.LoadStart), run: input.Run, missing: input.Missing}
 	for index := range input.Run.Faults {
 		resolved, err := c.resolveFault(index, &input.Run.Faults[index])
 		if err != nil {
@@ -183,7 +183,7 @@ func (c *checker) reportRun(output *report.Report) {
 }
 
 func (c *checker) reportFindings(results *findings, output *report.Report) {
-	output.Exempted, output.Excused, output.Packets = results.exempted, results.excused, results.packetCounts
+	output.Exempted, output.ExemptedDeadlines, output.Packets = results.exempted, results.exempt, results.packetCounts
 	if len(results.addressCounts) > 0 {
 		output.Addresses = slices.Min(results.addressCounts)
 	}

@@ -85,7 +85,7 @@ func TestIncompleteHistoryIsAnError(t *testing.T) {
 		"0 rack process logs":                       removeLog(rackProcess),
 		"restarted without a kill fault":            func(input *Input) { input.Run.Faults = input.Run.Faults[:1] },
 		"no checkpoint before the load":             func(input *Input) { input.Run.LoadStart = 1 },
-		"VM 1 of the ground truth has MAC":          func(input *Input) { input.Truth.VMs[1].Key.MAC++ },
+		"VM 1 of the ground truth has MAC":          func(input *Input) { input.Oracle.VMs[1].Key.MAC++ },
 		"unknown node":                              func(input *Input) { input.Run.Faults[1].Nodes = list(999) },
 	} {
 		input := newMeasuredScript().buildInput()

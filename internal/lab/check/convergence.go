@@ -26,8 +26,8 @@ func (c *routerCheck) checkFinalEntries() {
 		case current.rack == expected:
 		case current.period == nil && !c.router.hasRack(expected):
 		case expected == fabric.NoRack && c.isAging(current.rack, at):
-			c.exempted[excuseAging]++
-		case expected == fabric.NoRack && c.truth.HasScaledTimers && c.canOnlyAge(current.rack, at):
+			c.exempted[exemptionAging]++
+		case expected == fabric.NoRack && c.oracle.HasScaledTimers && c.canOnlyAge(current.rack, at):
 			c.addViolation(report.LateMoves, c.newAddressFinding(at), "still holds %s, which should have aged out", formatRack(current.rack))
 			return
 		default:
@@ -39,23 +39,23 @@ func (c *routerCheck) checkFinalEntries() {
 
 // canOnlyAge reports whether held is a former rack of a deleted VM whose deletion nothing announces.
 func (c *routerCheck) canOnlyAge(held fabric.RackID, at fabric.Instant) bool {
-	return !c.truth.VMs[c.vmIndex].IsManaged && c.vm.findNextStay(0, held, at) >= 0
+	return !c.oracle.VMs[c.vmIndex].IsManaged && c.vm.findNextLocationEpoch(0, held, at) >= 0
 }
 
-// isAging reports whether excuse 3 lets the address of a deleted VM point to held at at: no link of that rack has
+// isAging reports whether exemption 3 lets the address of a deleted VM point to held at at: no link of that rack has
 // worked for 1.25 address timeouts and agingSlack since the deletion. A switch can probe an address only from
 // when it has had a reflector to learn it from.
 func (c *routerCheck) isAging(held fabric.RackID, at fabric.Instant) bool {
 	if !c.canOnlyAge(held, at) {
 		return false
 	}
-	deletedAt, maxSilence := c.vm.stays[len(c.vm.stays)-1].start, c.truth.AddressTimeout*5/4+agingSlack
+	deletedAt, maxIdleTime := c.vm.locationEpochs[len(c.vm.locationEpochs)-1].start, c.oracle.AddressTimeout*5/4+agingSlack
 	networks := c.getWorkingLinks()
-	return at.Sub(deletedAt) < maxSilence || !slices.ContainsFunc(c.racks[held].links, func(l *link) bool {
+	return at.Sub(deletedAt) < maxIdleTime || !slices.ContainsFunc(c.racks[held].links, func(l *link) bool {
 		return slices.ContainsFunc(networks.listIntervals(func(state *network) bool { return state.isLinkWorking(l, flagUnsynchronized) }), func(working interval) bool {
-			silence := interval{max(working.start, deletedAt), min(working.end, at)}
-			silence.start = networks.findFirst(silence, func(state *network, _ fabric.Instant) bool { return state.hasSession(l.owner) })
-			return silence.start != fabric.Never && silence.end.Sub(silence.start) >= maxSilence
+			idleTime := interval{max(working.start, deletedAt), min(working.end, at)}
+			idleTime.start = networks.findFirst(idleTime, func(state *network, _ fabric.Instant) bool { return state.hasSession(l.owner) })
+			return idleTime.start != fabric.Never && idleTime.end.Sub(idleTime.start) >= maxIdleTime
 		})
 	})
 }
@@ -132,7 +132,7 @@ func (c *routerCheck) deriveDigests() map[fabric.VNI]history.Digest {
 		}
 		for position := range len(period.loaded) * 64 {
 			if period.loaded.contains(int32(position)) {
-				source := &c.truth.VMs[current.vms[position]]
+				source := &c.oracle.VMs[current.vms[position]]
 				digest.Add(uint64(source.Key.MAC), source.Rack)
 			}
 		}
@@ -140,7 +140,7 @@ func (c *routerCheck) deriveDigests() map[fabric.VNI]history.Digest {
 			if index+1 < len(period.changes) && period.changes[index+1].vm == last.vm {
 				continue
 			}
-			source := c.truth.VMs[last.vm]
+			source := c.oracle.VMs[last.vm]
 			if period.isInitial && source.Rack != fabric.NoRack || period.loaded.contains(c.vms[last.vm].position) {
 				digest.Remove(uint64(source.Key.MAC), source.Rack)
 			}

@@ -9,8 +9,8 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 )
 
-// transitAllowance is how long, besides the round trip between sites, a copy may be on its way.
-const transitAllowance = 50 * time.Millisecond
+// transitGracePeriod is how long, besides the round trip between sites, a copy may be on its way.
+const transitGracePeriod = 50 * time.Millisecond
 
 // heldRecord is the location that a router had for the checked address, in its table or on its disk.
 type heldRecord struct {
@@ -25,29 +25,29 @@ type heldRecord struct {
 // copyFilter selects the records that are a copy of the one that the checked router lacks.
 type copyFilter func(held heldRecord) bool
 
-// newStayFilter selects the records of the stay first, and of later stays and deletions up to at.
-func (c *routerCheck) newStayFilter(first int, at fabric.Instant) copyFilter {
+// newLocationEpochFilter selects the records of the location epoch first, and of later location epochs and deletions up to at.
+func (c *routerCheck) newLocationEpochFilter(first int, at fabric.Instant) copyFilter {
 	return func(held heldRecord) bool {
-		return c.vm.findNextStay(first, held.rack, at) >= 0 &&
-			(held.rack != fabric.NoRack && c.vm.findNextStay(0, held.rack, at) >= first || c.findEarliestStay(held.source, held.knownAt) >= first)
+		return c.vm.findNextLocationEpoch(first, held.rack, at) >= 0 &&
+			(held.rack != fabric.NoRack && c.vm.findNextLocationEpoch(0, held.rack, at) >= first || c.findEarliestLocationEpoch(held.source, held.knownAt) >= first)
 	}
 }
 
-// canLearnStay reports whether an answer at at must reflect the given stay or a later one.
-func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
-	return c.findRequiredCopy(at, first, c.newStayFilter(first, at)) != nil
+// canLearnLocationEpoch reports whether an answer at at must reflect the given location epoch or a later one.
+func (c *routerCheck) canLearnLocationEpoch(first int, at fabric.Instant) bool {
+	return c.findRequiredCopy(at, first, c.newLocationEpochFilter(first, at)) != nil
 }
 
-// findRequiredCopy returns a router whose copy of the given stay an answer at at must include, or nil if excuse 1
-// or 7 applies. An answer that skips a copy is excused only if a recovery that led to it could skip that copy,
+// findRequiredCopy returns a router whose copy of the given location epoch an answer at at must include, or nil if exemption 1
+// or 7 applies. An answer that skips a copy is exempted only if a recovery that led to it could skip that copy,
 // and even then only until the copy has been reachable for moveDeadline.
-func (c *routerCheck) findRequiredCopy(at fabric.Instant, stay int, isCopy copyFilter) (source *router) {
-	if !c.truth.HasScaledTimers {
+func (c *routerCheck) findRequiredCopy(at fabric.Instant, locationEpoch int, isCopy copyFilter) (source *router) {
+	if !c.oracle.HasScaledTimers {
 		if source = c.findLastingCopy(at, isCopy); source != nil {
 			return source
 		}
 	}
-	for _, current := range c.listRecoveries(at, c.vm.stays[stay].start) {
+	for _, current := range c.listRecoveries(at, c.vm.locationEpochs[locationEpoch].start) {
 		if source = c.findRecoveryCopy(current, isCopy); source == nil {
 			break
 		}
@@ -63,7 +63,7 @@ func (c *routerCheck) findLastingCopy(at fabric.Instant, isCopy copyFilter) *rou
 // checkSlowCopy handles an answer at at that no recovery had to give a copy. With scaled timers, a node that
 // lacks a lasting one has missed a deadline.
 func (c *routerCheck) checkSlowCopy(at fabric.Instant, isCopy copyFilter) {
-	if !c.truth.HasScaledTimers {
+	if !c.oracle.HasScaledTimers {
 		return
 	}
 	if source := c.findLastingCopy(at, isCopy); source != nil {
@@ -121,7 +121,7 @@ func (c *routerCheck) getTransitTime(at fabric.Instant) time.Duration {
 			delay = max(delay, state.routers[reflector.index].delay)
 		}
 	}
-	return transitAllowance + c.truth.SiteRTT + 2*min(delay, maxHopDelay)
+	return transitGracePeriod + c.oracle.SiteRTT + 2*min(delay, maxHopDelay)
 }
 
 // findReachableCopy returns a router that state joins to the checked one, and for whose table or disk
@@ -160,24 +160,24 @@ func (c *routerCheck) hasTableCopy(source *router, span interval, isCopy copyFil
 	return isKept && (source.hasRack(held.rack) || !c.isBeyondRetention(source, span))
 }
 
-// isBeyondRetention reports whether excuse 7 counts the table of source as lost during span: it is a switch that has not
+// isBeyondRetention reports whether exemption 7 counts the table of source as lost during span: it is a switch that has not
 // been served since an absence of at least the tombstone retention, which ended less than restartDeadline before.
 func (c *routerCheck) isBeyondRetention(source *router, span interval) bool {
 	index := slices.IndexFunc(source.incarnations, func(process *incarnation) bool { return process.contains(span.start) })
-	if source.isReflector || index < 0 || span.start.Sub(c.run.LoadStart) < c.truth.TombstoneRetention {
+	if source.isReflector || index < 0 || span.start.Sub(c.run.LoadStart) < c.oracle.TombstoneRetention {
 		return false
 	}
 	at := span.start
 	absences := c.physical.current.listIntervals(func(state *network) bool { return !state.hasSession(source) })
 	return slices.ContainsFunc(absences, func(absence interval) bool {
 		isServedSince := slices.ContainsFunc(source.incarnations[index].servingStarts, interval{absence.start, at}.contains)
-		return !isServedSince && absence.extend(restartDeadline).contains(at) && min(absence.end, at).Sub(absence.start) >= c.truth.TombstoneRetention
+		return !isServedSince && absence.extend(restartDeadline).contains(at) && min(absence.end, at).Sub(absence.start) >= c.oracle.TombstoneRetention
 	})
 }
 
-// classifyAbsence returns the excuse for an address of which no copy is required at at.
+// classifyAbsence returns the exemption for an address of which no copy is required at at.
 func (c *routerCheck) classifyAbsence(at fabric.Instant) string {
-	excuse := excuseCopiesLost
+	exemption := exemptionCopiesLost
 	for _, source := range c.routers {
 		if !source.isReflector {
 			c.loadSwitchTables()
@@ -186,17 +186,17 @@ func (c *routerCheck) classifyAbsence(at fabric.Instant) string {
 		switch process := source.findLastStart(at); {
 		case c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack:
 			if !c.isBeyondRetention(source, interval{at, at}) {
-				return excuseCopyUnreachable
+				return exemptionCopyUnreachable
 			}
-			excuse = excuseCopyBeyondRetention
+			exemption = exemptionCopyBeyondRetention
 		case !source.isReflector:
 		case !process.contains(at) && c.hasKeptCopy(source, process.end, at, isAnyCopy):
-			return excuseCopyUnreachable
-		case c.hasOldDisk(source, process) && at.Sub(c.run.LoadStart) >= c.truth.TombstoneRetention && c.vm.findCreation(at) == 0:
-			excuse = excuseCopyBeyondRetention
+			return exemptionCopyUnreachable
+		case c.hasOldDisk(source, process) && at.Sub(c.run.LoadStart) >= c.oracle.TombstoneRetention && c.vm.findCreation(at) == 0:
+			exemption = exemptionCopyBeyondRetention
 		}
 	}
-	return excuse
+	return exemption
 }
 
 // findLastStart returns the last incarnation of r that started by at.

@@ -25,7 +25,7 @@ func (s *script) advertiseAroundRestart(advertisedAt milliseconds, loss float64)
 
 var copyCases = []violationCase{
 	{"excused location is also a later stay that times out early", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = 2 * time.Second
+		s.oracle.AddressTimeout = 2 * time.Second
 		s.moveVM(1000, unmanagedVM, 2)
 		s.setAddress(1010, holders, unmanagedVM, 2)
 		s.isolate(1100, 1700, reflector1)
@@ -39,7 +39,7 @@ var copyCases = []violationCase{
 		s.setAddress(5100, holders, unmanagedVM, 2)
 	}},
 	{"location from an old disk times out early", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = 2 * time.Second
+		s.oracle.AddressTimeout = 2 * time.Second
 		s.moveVM(1000, unmanagedVM, 2)
 		s.setAddress(1010, holders, unmanagedVM, 2)
 		s.isolate(1500, 4000, reflector1)
@@ -47,26 +47,26 @@ var copyCases = []violationCase{
 		s.setAddress(choose[milliseconds](isBroken, 2900, 3100), list(reflector1), unmanagedVM, fabric.NoRack)
 		s.setAddress(4100, list(reflector1), unmanagedVM, 2)
 	}},
-	{"only a switch that was away for long has a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
-		s.truth.TombstoneRetention = choose(isBroken, 4*time.Second, 2*time.Second)
+	{"only a switch that was away for long has a copy", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
+		s.oracle.TombstoneRetention = choose(isBroken, 4*time.Second, 2*time.Second)
 		s.isolate(100, 3000, importers[:2]...)
 		s.partition(500, 6000, "control", list(reflector1), list(reflector2, switch3, switch4))
 		s.restartWithLoss(5000, reflector1, "empty")
 		s.setAddress(6100, list(reflector1), vmInRack2, 2)
 	}},
-	{"only copy is from before a deletion and a new creation", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"only copy is from before a deletion and a new creation", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		if !isBroken {
 			s.moveVM(1000, managedVM, fabric.NoRack)
 		}
 		s.moveVM(1100, managedVM, 2)
 		s.setAddress(1110, holders, managedVM, 2)
 		s.partition(1500, 4500, "all", list(switch1, reflector1), nil)
-		s.addStep(1120, list(reflector2), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[managedVM].Key, 2) })
+		s.addStep(1120, list(reflector2), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.oracle.VMs[managedVM].Key, 2) })
 		s.restart(3900, switch1, map[int]fabric.RackID{managedVM: fabric.NoRack})
 		s.restartWithOldDisk(3600, reflector1)
 		s.setAddress(4600, holders, managedVM, 2)
 	}},
-	{"restarted switch keeps a deleted address, and does not remove it at the same instant", report.LateMoves, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"restarted switch keeps a deleted address, and does not remove it at the same instant", report.LateMoves, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, fabric.NoRack)
 		s.setAddress(1010, exclude(holders, reflector1), managedVM, fabric.NoRack)
 		s.partition(900, 3000, "all", list(switch1, reflector1), nil)
@@ -75,7 +75,7 @@ var copyCases = []violationCase{
 		s.setAddress(choose[milliseconds](isBroken, 4100, 2500), list(switch1), managedVM, fabric.NoRack)
 		s.setAddress(3100, list(reflector1), managedVM, fabric.NoRack)
 	}},
-	{"kept disk lacks the last move", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"kept disk lacks the last move", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, holders, managedVM, 2)
 		s.partition(1100, 3900, "all", list(switch1, reflector1), nil)
@@ -99,7 +99,7 @@ var copyCases = []violationCase{
 			s.setAddress(milliseconds(3001+index), list(switch1), vmInRack2, rack)
 		}
 	}},
-	{"claim of a short stay is confirmed after a return", report.StaleOverrides, excuseUnmanagedOrder, func(s *script, isBroken bool) {
+	{"claim of a short stay is confirmed after a return", report.StaleOverrides, exemptionUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 2)
 		s.moveVM(choose[milliseconds](isBroken, 1002.5, 1001), unmanagedVM, 3)
 		s.moveVM(1015, unmanagedVM, 2)
@@ -116,7 +116,7 @@ var copyCases = []violationCase{
 		s.setAddress(4000, choose(isBroken, list(switch1), nil), unmanagedVM, 2)
 		s.setAddress(4100, list(switch1), unmanagedVM, fabric.NoRack)
 	}},
-	{"short stay overrides a third rack", report.StaleOverrides, excuseUnmanagedOrder, func(s *script, isBroken bool) {
+	{"short stay overrides a third rack", report.StaleOverrides, exemptionUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 2)
 		s.moveVM(1001, unmanagedVM, 3)
 		s.moveVM(1100, unmanagedVM, 1)
@@ -128,7 +128,7 @@ var copyCases = []violationCase{
 			s.setAddress(milliseconds(1210+index), append(list(switch5), holders...), unmanagedVM, rack)
 		}
 	}},
-	{"short stay excuses an override after a late return", report.StaleOverrides, excuseUnmanagedOrder, func(s *script, isBroken bool) {
+	{"short stay excuses an override after a late return", report.StaleOverrides, exemptionUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 2)
 		s.moveVM(1001, unmanagedVM, 3)
 		s.joinSegment(1010, switch5, map[int]fabric.RackID{unmanagedVM: 3})
@@ -139,13 +139,13 @@ var copyCases = []violationCase{
 		}
 	}},
 	{"former rack times out early while the new one is cut off", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = 2 * time.Second
+		s.oracle.AddressTimeout = 2 * time.Second
 		s.isolate(500, 4000, importers[2:]...)
 		s.moveVM(1000, unmanagedVM, 2)
 		s.setAddress(choose[milliseconds](isBroken, 2900, 3100), exclude(holders, switch3, switch4), unmanagedVM, fabric.NoRack)
 		s.setAddress(4100, holders, unmanagedVM, 2)
 	}},
-	{"location from an old disk is also that of a later stay", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"location from an old disk is also that of a later stay", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, holders, managedVM, 2)
 		s.partition(1500, 2900, "all", list(switch1, reflector1), nil)
@@ -157,7 +157,7 @@ var copyCases = []violationCase{
 		s.setAddress(2930, choose(isBroken, list(switch1), nil), managedVM, 2)
 		s.setAddress(2940, list(switch1), managedVM, 1)
 	}},
-	{"restarted switch goes back within its own process", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"restarted switch goes back within its own process", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)
 		s.partition(1500, 3000, "all", list(switch1, reflector1), nil)
@@ -166,18 +166,18 @@ var copyCases = []violationCase{
 		s.setAddress(2600, choose(isBroken, list(switch1), nil), managedVM, 1)
 		s.setAddress(3100, list(switch1, reflector1), managedVM, 2)
 	}},
-	{"old disk receives a deletion from before the last boot", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"old disk receives a deletion from before the last boot", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, fabric.NoRack)
 		s.setAddress(110, holders, managedVM, fabric.NoRack)
 		s.moveVM(200, managedVM, 2)
 		s.setAddress(210, holders, managedVM, 2)
-		s.addStep(220, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[managedVM].Key, 2) })
+		s.addStep(220, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.oracle.VMs[managedVM].Key, 2) })
 		s.isolate(500, choose[milliseconds](isBroken, 1500, 3000), reflector1)
 		s.restartWithOldDisk(1000, reflector1)
 		s.setAddress(3001, list(reflector1), managedVM, fabric.NoRack)
 		s.setAddress(3002, list(reflector1), managedVM, 2)
 	}},
-	{"copy is delayed by an impairment", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"copy is delayed by an impairment", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.addFault(1000, 3000, history.Fault{Action: history.ActionImpair, Nodes: reflectors, Delay: 40 * time.Millisecond})
 		s.moveVM(2000, managedVM, 2)
 		s.setAddress(2001, list(switch1), managedVM, 2)
@@ -186,49 +186,49 @@ var copyCases = []violationCase{
 		s.setAddress(2400, holders, managedVM, 2)
 	}},
 	{"copy times out just before a join", report.LostAddresses, "", func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = time.Second
+		s.oracle.AddressTimeout = time.Second
 		s.moveVM(100, unmanagedVM, 2)
 		s.setAddress(110, holders, unmanagedVM, 2)
 		s.moveVM(150, unmanagedVM, 1)
-		s.addStep(115, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[unmanagedVM].Key, 2) })
+		s.addStep(115, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.oracle.VMs[unmanagedVM].Key, 2) })
 		s.partition(120, 2100, "all", importers[:2], nil)
 		s.setAddress(choose[milliseconds](isBroken, 2010, 1990), exclude(holders, switch1, switch2), unmanagedVM, fabric.NoRack)
 		s.joinSegment(2000, switch5, map[int]fabric.RackID{unmanagedVM: fabric.NoRack})
 		s.setAddress(2110, append(list(switch5), holders...), unmanagedVM, 1)
 	}},
-	{"only a switch of another rack has a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"only a switch of another rack has a copy", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.partition(500, 2000, "control", list(reflector1), choose(isBroken, list(reflector2, switch3, switch4), nil))
 		s.restartWithLoss(1000, reflector1, "empty")
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
-	{"only a reflector that was down for less than the recovery timeout leads to a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"only a reflector that was down for less than the recovery timeout leads to a copy", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.partition(0, 2000, "control", list(reflector1), allSwitches)
 		s.restartWithLoss(1000, reflector1, "empty")
 		s.restart(1010, reflector2, nil)
-		s.truth.RecoveryTimeout = choose(isBroken, 101*time.Millisecond, 100*time.Millisecond)
+		s.oracle.RecoveryTimeout = choose(isBroken, 101*time.Millisecond, 100*time.Millisecond)
 		s.setAddress(1400, list(reflector1), vmInRack2, 2)
 	}},
-	{"newer location was advertised again before the restart", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"newer location was advertised again before the restart", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.advertiseAroundRestart(choose[milliseconds](isBroken, 1590, 1610), 0.05)
 	}},
-	{"newer location was advertised after the restart over lossless hops", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"newer location was advertised after the restart over lossless hops", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.advertiseAroundRestart(1610, choose(isBroken, 0, 0.05))
 	}},
-	{"only a switch of another rack has the newer location", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"only a switch of another rack has the newer location", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)
 		s.partition(1500, 3000, "all", choose(isBroken, list(switch1, switch2, reflector1), list(switch1, reflector1)), nil)
 		s.restart(2000, switch1, nil)
 		s.setAddress(3100, list(switch1, reflector1), managedVM, 2)
 	}},
-	{"reflector's own disk has a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"reflector's own disk has a copy", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
 		s.restartWithLoss(1000, reflector1, choose(isBroken, "keep", "empty"))
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
-	{"reflector's old disk has a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"reflector's old disk has a copy", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
-		s.truth.TombstoneRetention = choose(isBroken, 2*time.Second, time.Second)
+		s.oracle.TombstoneRetention = choose(isBroken, 2*time.Second, time.Second)
 		s.restartWithOldDisk(1000, reflector1)
 		s.setAddress(1250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
@@ -242,7 +242,7 @@ var copyCases = []violationCase{
 		s.setAddress(2100, choose(isBroken, list(reflector1), nil), vmInRack2, 1)
 	}},
 	{"address is acknowledged again after a timeout", report.LostAddresses, exemptTimedOut, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = 2 * time.Second
+		s.oracle.AddressTimeout = 2 * time.Second
 		for _, l := range []history.Link{rack2Link3, rack2Link4} {
 			s.failLink(100, 3000, l)
 			s.setNextHop(120, allSwitches, l, false)
@@ -250,13 +250,13 @@ var copyCases = []violationCase{
 		s.advertise(2200, switch3, vmInRack2, 2, true)
 		s.setAddress(2210, holders, vmInRack2, fabric.NoRack)
 		s.addStep(choose[milliseconds](isBroken, 5200, 5400), list(reflector2), func(n *fakeNode, now fabric.Instant) {
-			n.ObserveAcknowledgement(now, s.truth.VMs[vmInRack2].Key, 2)
+			n.ObserveAcknowledgement(now, s.oracle.VMs[vmInRack2].Key, 2)
 		})
 		s.restartWithOldDisk(5000, reflector1)
 		s.changeTables(5250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(5410, holders, vmInRack2, 2)
 	}},
-	{"old disk was copied after the address was committed", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"old disk was copied after the address was committed", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
 		s.restartWithLoss(1000, reflector1, "old")
 		if isBroken {
@@ -266,38 +266,38 @@ var copyCases = []violationCase{
 		s.setAddress(1250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
-	{"address stays absent after its copy becomes reachable", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"address stays absent after its copy becomes reachable", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 12_000, reflector1)
 		s.restartWithLoss(1000, reflector1, "empty")
 		s.setAddress(choose[milliseconds](isBroken, 13_100, 12_900), list(reflector1), vmInRack2, 2)
 	}},
-	{"every node loses its copy", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+	{"every node loses its copy", report.LostAddresses, exemptionCopiesLost, func(s *script, isBroken bool) {
 		for _, id := range choose(isBroken, holders[1:], holders) {
 			s.restartWithLoss(1000, id, "empty")
 		}
 		s.setAddress(2000, holders, vmInRack2, 2)
 	}},
-	{"restarted switch misses a copy that had time to arrive", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"restarted switch misses a copy that had time to arrive", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(2000, managedVM, 2)
 		s.setAddress(2001, list(switch1), managedVM, 2)
 		s.restart(2010, switch1, nil)
 		s.setAddress(choose[milliseconds](isBroken, 2250, 2270), list(reflector2), managedVM, 2)
 		s.setAddress(2400, holders, managedVM, 2)
 	}},
-	{"restarted switch omits the tenant segment of its rack", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"restarted switch omits the tenant segment of its rack", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 3)
 		s.joinSegment(1005, switch5, map[int]fabric.RackID{managedVM: 3})
 		s.setAddress(choose[milliseconds](isBroken, 1010, 1400), holders, managedVM, 3)
 		s.addFault(1020, 1100, history.Fault{Action: history.ActionKill, Nodes: list(switch5)})
 		s.addStep(1100, list(switch5), func(n *fakeNode, now fabric.Instant) {
 			*n = *s.startNode(switch5, 1, now)
-			n.setAddress(now, s.truth.VMs[otherTenantVM].Key, 3)
+			n.setAddress(now, s.oracle.VMs[otherTenantVM].Key, 3)
 			n.ObserveSegment(now, otherVNI, node.SegmentComplete)
 		})
 		s.addStep(1300, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
 		s.joinSegment(1410, switch5, map[int]fabric.RackID{managedVM: 3})
 	}},
-	{"managed VM stays after the loss of every copy of its deletion", report.FinalMismatches, excuseAging, func(s *script, isBroken bool) {
+	{"managed VM stays after the loss of every copy of its deletion", report.FinalMismatches, exemptionAging, func(s *script, isBroken bool) {
 		s.moveVM(1000, choose(isBroken, managedVM, unmanagedVM), fabric.NoRack)
 		s.restart(2000, switch1, nil)
 		s.restart(2000, switch2, nil)

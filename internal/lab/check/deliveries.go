@@ -18,7 +18,7 @@ func (c *checker) reportDeliveries(results *findings, output *report.Report) {
 		for end < len(c.packets) && c.packets[end].id.Flow == id {
 			end++
 		}
-		isMoveFlow, isRestartFlow := c.truth.MoveFlows[id], c.truth.RestartFlows[id] != 0
+		isMoveFlow, isRestartFlow := c.oracle.MoveFlows[id], c.oracle.RestartFlows[id] != 0
 		if isMoveFlow {
 			blackouts = append(blackouts, c.measureBlackout(first, end, results))
 		} else if !isRestartFlow {
@@ -59,11 +59,11 @@ func (c *checker) measureBlackout(first, end int, results *findings) float64 {
 func (c *checker) addBlackoutSample(sent *packet, longest gap, results *findings) {
 	index, _ := c.findVM(sent.destination)
 	vm := &c.vms[index]
-	if before := vm.findStay(sent.sentAt); before+1 < len(vm.stays) {
-		move := vm.stays[before+1]
+	if before := vm.findLocationEpoch(sent.sentAt); before+1 < len(vm.locationEpochs) {
+		move := vm.locationEpochs[before+1]
 		results.addSlowSample("move_blackout_ms", longest.getDuration(), finding{at: longest.end, vm: index},
 			"no packet from rack %d for %v, from %v after the move from rack %d to rack %d (prepared: %v, join: %v)", sent.source, longest.getDuration(),
-			longest.start.Sub(move.start), vm.stays[before].rack, move.rack, c.truth.Events[move.event].IsPrepared, move.isJoin)
+			longest.start.Sub(move.start), vm.locationEpochs[before].rack, move.rack, c.oracle.Events[move.event].IsPrepared, move.isJoin)
 	}
 }
 
@@ -102,16 +102,16 @@ func (c *checker) attributeLoss(sent *packet, results *findings, output *report.
 	if !isKnown {
 		return
 	}
-	vm, flight := &c.vms[index], interval{sent.sentAt, sent.sentAt.Add(flightAllowance + c.truth.SiteRTT)}
+	vm, flight := &c.vms[index], interval{sent.sentAt, sent.sentAt.Add(flightGracePeriod + c.oracle.SiteRTT)}
 	destination := vm.getRackAt(sent.sentAt)
 	if c.isRackMissing(destination) {
 		return
 	}
 	// pending holds the moves that had not reached every switch when sent left.
-	var pending []stay
+	var pending []locationEpoch
 	isTimelyMove := false
-	for position := vm.findStay(flight.end); position > 0; position-- {
-		move := vm.stays[position]
+	for position := vm.findLocationEpoch(flight.end); position > 0; position-- {
+		move := vm.locationEpochs[position]
 		if reachedAt := results.moveOutcomes[move.event].reachedAt; sent.sentAt <= reachedAt {
 			pending, isTimelyMove = append(pending, move), isTimelyMove || reachedAt.Sub(move.start) <= moveDeadline
 		}
@@ -120,7 +120,7 @@ func (c *checker) attributeLoss(sent *packet, results *findings, output *report.
 		return slices.ContainsFunc(c.racks[id].links, func(l *link) bool { return f.isTarget[l.owner.index] || slices.Contains(f.links, l) })
 	}
 	for _, f := range c.faults {
-		isEvacuation := func(move stay) bool {
+		isEvacuation := func(move locationEpoch) bool {
 			return f.Action == history.ActionEvacuate && move.start < f.possible.end && slices.Contains(f.Racks, vm.getRackAt(move.start-1))
 		}
 		if f.getRecoveryWindow().overlaps(flight) &&

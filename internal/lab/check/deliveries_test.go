@@ -64,7 +64,7 @@ func TestReorderingAndMoveBlackout(t *testing.T) {
 		s.receive(at, frame, rack2Link3, testVNI)
 	}
 	// The first flow resumes after 8 lost packets, and the second never does.
-	s.truth.MoveFlows = map[uint32]bool{2: true, 3: true}
+	s.oracle.MoveFlows = map[uint32]bool{2: true, 3: true}
 	for flow, lossEnd := range map[uint32]int{2: 28, 3: 100} {
 		for index := range 100 {
 			frame := s.sendPacket(milliseconds(1000+index), history.Packet{ID: history.PacketID{Flow: flow, Index: uint32(index)}, Destination: 2})
@@ -81,7 +81,7 @@ func TestReorderingAndMoveBlackout(t *testing.T) {
 
 func TestReorderingCountsEveryFlowButBackgroundTraffic(t *testing.T) {
 	s := newScript()
-	s.truth.MoveFlows, s.truth.RestartFlows = map[uint32]bool{1: true}, map[uint32]fabric.RouterID{2: switch1}
+	s.oracle.MoveFlows, s.oracle.RestartFlows = map[uint32]bool{1: true}, map[uint32]fabric.RouterID{2: switch1}
 	for flow := range uint32(3) {
 		for index, at := range []milliseconds{120, 110} {
 			s.receive(at, s.sendPacket(milliseconds(100+index), history.Packet{ID: history.PacketID{Flow: flow, Index: uint32(index)}, Destination: 2}), rack2Link3, testVNI)
@@ -95,9 +95,9 @@ func TestReorderingCountsEveryFlowButBackgroundTraffic(t *testing.T) {
 func TestPreparedMoveCountsItsLossesAndDuplicates(t *testing.T) {
 	s := newScript()
 	s.moveVM(2000, unmanagedVM, 2)
-	s.truth.Events[0].IsPrepared = true
+	s.oracle.Events[0].IsPrepared = true
 	s.setAddress(2010, holders, unmanagedVM, 2)
-	destination := s.truth.VMs[unmanagedVM].Key.MAC
+	destination := s.oracle.VMs[unmanagedVM].Key.MAC
 	s.receive(2006, s.send(2005, destination), rack2Link3, testVNI)
 	s.send(2001, destination)
 	s.failLink(2500, 4000, history.Link{Rack: 1, Switch: switch1})

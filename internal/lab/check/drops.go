@@ -12,7 +12,7 @@ import (
 func (c *routerCheck) isRemovalForbidden(at fabric.Instant) bool {
 	span, isIsolated := c.router.findIsolation(at)
 	if isIsolated && at < span.detectedAt {
-		c.exempted[excuseUndetectedRemoval]++
+		c.exempted[exemptionUndetectedRemoval]++
 		return false
 	}
 	return isIsolated
@@ -44,7 +44,7 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 	isolation, _ := c.router.findIsolation(record.Time)
 	// A path that has failed counts as working again after failoverDeadline.
 	past := c.physical.failover[:c.physical.failover.findIndex(record.Time)+1]
-	state, ingress, isExcused := past[len(past)-1], c.packets[sent].ingress, false
+	state, ingress, isExempt := past[len(past)-1], c.packets[sent].ingress, false
 	for _, l := range c.racks[held].links {
 		isLocal := l.owner == c.router
 		switch {
@@ -54,7 +54,7 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 		case !isLocal && l.owner.ID == ingress:
 			// Promise 1 outranks: a packet never returns to its ingress.
 		case !isLocal && reason == node.DropAlreadyRedirected && ingress != c.router.ID:
-			isExcused = true
+			isExempt = true
 		default:
 			location := c.newAddressFinding(record.Time)
 			location.links = c.racks[held].links
@@ -63,7 +63,7 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 			return
 		}
 	}
-	if isExcused {
-		c.addExemption(report.IsolatedDrops, excuseRedirectedDrop)
+	if isExempt {
+		c.addExemption(report.IsolatedDrops, exemptionRedirectedDrop)
 	}
 }

@@ -51,7 +51,7 @@ func (c *checker) buildExample(subject finding) report.Example {
 		sources = append(sources, c.listRouterLines(subject)...)
 	}
 	if subject.vm != noVM {
-		source := c.truth.VMs[subject.vm]
+		source := c.oracle.VMs[subject.vm]
 		summary = fmt.Sprintf("%s (managed: %t): %s", formatKey(source.Key), source.IsManaged, summary)
 		sources = append(sources, c.listAddressLines(subject)...)
 	}
@@ -123,7 +123,7 @@ func (c *checker) listRouterLines(subject finding) []timelineSource {
 	var states, changes timelineSource
 	var key fabric.Key
 	if subject.vm != noVM {
-		key = c.truth.VMs[subject.vm].Key
+		key = c.oracle.VMs[subject.vm].Key
 	}
 	name := subject.router.Name
 	for _, process := range subject.router.incarnations {
@@ -146,12 +146,12 @@ func (c *checker) listRouterLines(subject finding) []timelineSource {
 // listAddressLines lists a VM's true locations, and the routes that its racks' switches and the
 // reflectors recorded for it near the finding.
 func (c *checker) listAddressLines(subject finding) []timelineSource {
-	var stays, routes, acceptances, acknowledgements timelineSource
+	var locationEpochs, routes, acceptances, acknowledgements timelineSource
 	vm := &c.vms[subject.vm]
-	current := vm.findStay(subject.at)
+	current := vm.findLocationEpoch(subject.at)
 	origins := slices.Clone(c.reflectors)
-	for _, entry := range vm.stays[max(0, current-linesBefore):min(len(vm.stays), current+linesAfter+1)] {
-		stays.addLine(entry.start, "VM is in %s", formatRack(entry.rack))
+	for _, entry := range vm.locationEpochs[max(0, current-linesBefore):min(len(vm.locationEpochs), current+linesAfter+1)] {
+		locationEpochs.addLine(entry.start, "VM is in %s", formatRack(entry.rack))
 		for _, l := range c.racks[entry.rack].links {
 			if !slices.Contains(origins, l.owner) {
 				origins = append(origins, l.owner)
@@ -181,7 +181,7 @@ func (c *checker) listAddressLines(subject finding) []timelineSource {
 			}
 		}
 	}
-	return []timelineSource{stays, routes, acceptances, acknowledgements}
+	return []timelineSource{locationEpochs, routes, acceptances, acknowledgements}
 }
 
 // listGapLines lists the links that a flow used during a gap.

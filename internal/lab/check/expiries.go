@@ -34,7 +34,7 @@ func (c *routerCheck) checkExpiries() {
 
 // checkExpiry handles the start of an expiry. The rack may have returned while the news of its expiry was in transit.
 func (c *routerCheck) checkExpiry(record *history.Record) {
-	hasTimedOut := func(span interval) bool { return min(span.end, record.Time).Sub(span.start) >= c.truth.AddressTimeout }
+	hasTimedOut := func(span interval) bool { return min(span.end, record.Time).Sub(span.start) >= c.oracle.AddressTimeout }
 	switch {
 	case !c.hostsVM(record.Rack, record.Time):
 	case c.isRemovalForbidden(record.Time):

@@ -10,7 +10,7 @@ import (
 
 // expireSecondRack leaves rack 2 without links from 0.1 s to 3 s, with an address timeout of 2 s. Switch 1 presents it as expired from start to end.
 func (s *script) expireSecondRack(start, end milliseconds) {
-	s.truth.AddressTimeout = 2 * time.Second
+	s.oracle.AddressTimeout = 2 * time.Second
 	for _, l := range []history.Link{rack2Link3, rack2Link4} {
 		s.failLink(100, 3000, l)
 		s.setNextHop(120, allSwitches, l, false)

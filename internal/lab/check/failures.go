@@ -21,11 +21,11 @@ type failure struct {
 }
 
 // getOverdueInterval returns when no reachable switch may use the failed attachments. A failure
-// that nobody detects is timed as if detection had taken detectionAllowance.
+// that nobody detects is timed as if detection had taken detectionGracePeriod.
 func (f *failure) getOverdueInterval() interval {
 	start := f.detectedAt
 	if start == fabric.Never {
-		start = f.fault.certain.start.Add(detectionAllowance)
+		start = f.fault.certain.start.Add(detectionGracePeriod)
 	}
 	return interval{start.Add(failoverDeadline), f.fault.certain.end}
 }
@@ -88,7 +88,7 @@ func (c *checker) matchDetections(results *findings) {
 func dateFailures(peer *router, failedLink *link, at fabric.Instant) {
 	for _, l := range peer.links {
 		for _, current := range l.failures {
-			if (current.isSwitch || l == failedLink) && current.fault.possible.extend(detectionAllowance).contains(at) {
+			if (current.isSwitch || l == failedLink) && current.fault.possible.extend(detectionGracePeriod).contains(at) {
 				current.detectedAt = min(current.detectedAt, at)
 			}
 		}

@@ -35,9 +35,9 @@ type findings struct {
 	examples map[report.Violation][]finding
 	slowest  map[string][]finding
 	exempted map[string]int
-	excused  map[report.Violation]int
-	// excusedGaps holds the gaps that excuse 5 or 6 covers, in milliseconds, by the key of their figure.
-	excusedGaps map[string][]float64
+	exempt   map[report.Violation]int
+	// exemptGaps holds the gaps that exemption 5 or 6 covers, in milliseconds, by the key of their figure.
+	exemptGaps map[string][]float64
 	// moveOutcomes is indexed by event, failureOutcomes by failure, and the gaps by fault.
 	moveOutcomes, failureOutcomes []outcome
 	unicastGaps, broadcastGaps    []gap
@@ -49,8 +49,8 @@ type findings struct {
 func (c *checker) newFindings() *findings {
 	return &findings{
 		counts: map[report.Violation]int{}, examples: map[report.Violation][]finding{},
-		slowest: map[string][]finding{}, exempted: map[string]int{}, excused: map[report.Violation]int{}, excusedGaps: map[string][]float64{},
-		moveOutcomes: make([]outcome, len(c.truth.Events)), failureOutcomes: make([]outcome, len(c.failures)),
+		slowest: map[string][]finding{}, exempted: map[string]int{}, exempt: map[report.Violation]int{}, exemptGaps: map[string][]float64{},
+		moveOutcomes: make([]outcome, len(c.oracle.Events)), failureOutcomes: make([]outcome, len(c.failures)),
 		unicastGaps: make([]gap, len(c.faults)), broadcastGaps: make([]gap, len(c.faults)),
 	}
 }
@@ -102,11 +102,11 @@ func (f *findings) merge(other *findings) {
 	for key, samples := range other.slowest {
 		f.slowest[key] = keepLowest(append(f.slowest[key], samples...), maxSlowSamples)
 	}
-	for key, samples := range other.excusedGaps {
-		f.excusedGaps[key] = append(f.excusedGaps[key], samples...)
+	for key, samples := range other.exemptGaps {
+		f.exemptGaps[key] = append(f.exemptGaps[key], samples...)
 	}
-	for violation, count := range other.excused {
-		f.excused[violation] += count
+	for violation, count := range other.exempt {
+		f.exempt[violation] += count
 	}
 	for reason, count := range other.exempted {
 		f.exempted[reason] += count

@@ -24,7 +24,7 @@ const (
 // switch6 has no rack. Only some scripts add it.
 const switch6 fabric.RouterID = 6
 
-// Indexes into Truth.VMs.
+// Indexes into Oracle.VMs.
 const (
 	vmInRack1 = iota
 	vmInRack2
@@ -110,7 +110,7 @@ type sentRoute struct {
 
 // script builds a history from steps given in any order.
 type script struct {
-	truth     Truth
+	oracle    Oracle
 	run       history.Run
 	steps     []step
 	recorders []*history.Recorder
@@ -123,7 +123,7 @@ type script struct {
 
 func newScript() *script {
 	s := &script{
-		truth: Truth{
+		oracle: Oracle{
 			Reflectors: []Node{{ID: reflector1, Name: "reflector-1"}, {ID: reflector2, Name: "reflector-2"}},
 			Racks:      []Rack{{1, importers[:2]}, {2, importers[2:]}, {3, []fabric.RouterID{switch5}}},
 			VMs: []VM{
@@ -141,7 +141,7 @@ func newScript() *script {
 		getIngress: func(milliseconds) fabric.RouterID { return switch1 },
 	}
 	for _, id := range allSwitches {
-		s.truth.Switches = append(s.truth.Switches, Node{ID: id, Name: "switch-" + id.String(), Reflectors: reflectors})
+		s.oracle.Switches = append(s.oracle.Switches, Node{ID: id, Name: "switch-" + id.String(), Reflectors: reflectors})
 	}
 	return s
 }
@@ -159,12 +159,12 @@ func exclude(ids []fabric.RouterID, excluded ...fabric.RouterID) []fabric.Router
 }
 
 func (s *script) moveVM(at milliseconds, vm int, rack fabric.RackID) {
-	s.truth.Events = append(s.truth.Events, Event{At: at.toDuration(), VM: vm, Rack: rack})
+	s.oracle.Events = append(s.oracle.Events, Event{At: at.toDuration(), VM: vm, Rack: rack})
 }
 
 // setAddress changes the tables of targets. A reflector also logs the acceptance of the last advertisement that explains the change.
 func (s *script) setAddress(at milliseconds, targets []fabric.RouterID, vm int, rack fabric.RackID) {
-	key := s.truth.VMs[vm].Key
+	key := s.oracle.VMs[vm].Key
 	s.addStep(at, exclude(targets, allSwitches...), func(n *fakeNode, now fabric.Instant) {
 		if sent, isSent := s.lastRoutes[location{key, rack}]; isSent && n.segments[key.VNI][key.MAC] != rack {
 			n.ObserveAcceptance(now, sent.route, sent.sender, node.SourceRoute)
@@ -175,7 +175,7 @@ func (s *script) setAddress(at milliseconds, targets []fabric.RouterID, vm int, 
 
 // changeTables is setAddress without an acceptance, as for a record from a disk or the mesh, or a discard.
 func (s *script) changeTables(at milliseconds, targets []fabric.RouterID, vm int, rack fabric.RackID) {
-	s.addStep(at, targets, func(n *fakeNode, now fabric.Instant) { n.setAddress(now, s.truth.VMs[vm].Key, rack) })
+	s.addStep(at, targets, func(n *fakeNode, now fabric.Instant) { n.setAddress(now, s.oracle.VMs[vm].Key, rack) })
 }
 
 func (s *script) setNextHop(at milliseconds, targets []fabric.RouterID, l history.Link, isUsed bool) {
@@ -194,7 +194,7 @@ func (s *script) setSegment(at milliseconds, target fabric.RouterID, state node.
 // joinSegment loads testVNI with its initial addresses, except for those in overrides.
 func (s *script) joinSegment(at milliseconds, target fabric.RouterID, overrides map[int]fabric.RackID) {
 	s.setSegment(at, target, node.SegmentJoining)
-	for vm, source := range s.truth.VMs[:otherTenantVM] {
+	for vm, source := range s.oracle.VMs[:otherTenantVM] {
 		rack, isOverridden := overrides[vm]
 		if !isOverridden {
 			rack = source.Rack
@@ -247,7 +247,7 @@ func (s *script) startNode(id fabric.RouterID, incarnation uint32, now fabric.In
 		segments: map[fabric.VNI]map[fabric.MAC]fabric.RackID{}, nextHops: map[history.Link]bool{},
 	}
 	s.recorders = append(s.recorders, created.Recorder)
-	for _, rack := range s.truth.Racks {
+	for _, rack := range s.oracle.Racks {
 		for _, owner := range rack.Switches {
 			if role == history.RoleSwitch {
 				created.setNextHop(now, history.Link{Rack: rack.ID, Switch: owner}, true)
@@ -292,13 +292,13 @@ func (s *script) addFlow(destination fabric.MAC, lossStart, lossEnd milliseconds
 
 func (s *script) buildInput() *Input {
 	nodes, routers := map[fabric.RouterID]*fakeNode{}, slices.Clone(reflectors)
-	for _, member := range s.truth.Switches {
+	for _, member := range s.oracle.Switches {
 		routers = append(routers, member.ID)
 	}
 	for _, id := range append(routers, rackProcess) {
 		nodes[id] = s.startNode(id, 0, 1)
 	}
-	for vm, source := range s.truth.VMs[:otherTenantVM] {
+	for vm, source := range s.oracle.VMs[:otherTenantVM] {
 		s.setAddress(-3000, holders, vm, source.Rack)
 	}
 	s.setAddress(-3000, list(switch5, reflector1, reflector2), otherTenantVM, 3)
@@ -310,7 +310,7 @@ func (s *script) buildInput() *Input {
 	for _, current := range s.steps {
 		current.apply(nodes[current.target], current.at.toInstant())
 	}
-	input := &Input{Truth: &s.truth, Run: &s.run}
+	input := &Input{Oracle: &s.oracle, Run: &s.run}
 	for _, recorder := range s.recorders {
 		input.Logs = append(input.Logs, recorder.GetLog())
 	}

@@ -76,7 +76,7 @@ func (c *checker) newBroadcastPath(sent *packet, destination fabric.RackID, host
 
 // postponeArrival dates an unmanaged VM's arrival from when no ingress can miss its announcement any more.
 // move is nil for a location from before the load.
-func (c *checker) postponeArrival(route path, move *stay) path {
+func (c *checker) postponeArrival(route path, move *locationEpoch) path {
 	for move != nil && route.announcedAt != fabric.Never {
 		state := c.due.current.getNetwork(route.announcedAt)
 		if !slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
@@ -121,7 +121,7 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, span interval)
 	})
 }
 
-// hasAnyPath is hasSurvivingPath at at without excuse 5: the source may use its best link, and any number of relays.
+// hasAnyPath is hasSurvivingPath at at without exemption 5: the source may use its best link, and any number of relays.
 func (c *checker) hasAnyPath(networks timeline, route path, at fabric.Instant) bool {
 	index := networks.findIndex(at)
 	state, isInitial := networks[index], at < route.initialUntil

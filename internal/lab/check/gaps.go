@@ -35,10 +35,10 @@ func (w *worker) checkUnicastFlow(probes *flow) {
 	}
 	vm := &w.vms[index]
 	rule := gapRule{report.LateFailovers, failoverDeadline, "outage_ms", exemptUnicastGap, w.unicastGaps}
-	for position, current := range vm.stays {
-		span := interval{max(probes.start, current.start), min(probes.end, vm.getStayEnd(position))}
+	for position, current := range vm.locationEpochs {
+		span := interval{max(probes.start, current.start), min(probes.end, vm.getLocationEpochEnd(position))}
 		if span.start < span.end && current.rack != fabric.NoRack && current.rack != probes.first.source && !w.isRackMissing(current.rack) {
-			route := path{probes.first.source, current.rack, current.start, current.start, vm.getStayEnd(0), nil}
+			route := path{probes.first.source, current.rack, current.start, current.start, vm.getLocationEpochEnd(0), nil}
 			if position > 0 {
 				route = w.postponeArrival(route, &current)
 			}
@@ -73,12 +73,12 @@ func (w *worker) checkGaps(probes *flow, span interval, route path, rule gapRule
 	for index, end := range w.arrivals {
 		current := gap{interval{start, end}, probes, route.destination}
 		start = end
-		isLate, isExcused := false, false
+		isLate, isExempt := false, false
 		if current.getDuration() > rule.deadline {
-			isLate, isExcused = w.checkLongGap(current, route, rule)
+			isLate, isExempt = w.checkLongGap(current, route, rule)
 		}
 		// The wait for the first delivery includes the transit time, so it is a gap only after a loss.
-		if isExcused || index == 0 && !isLate && len(w.racks[route.destination].findReceipts(probes.firstIndex, probes.firstIndex)) > 0 {
+		if isExempt || index == 0 && !isLate && len(w.racks[route.destination].findReceipts(probes.firstIndex, probes.firstIndex)) > 0 {
 			continue
 		}
 		for _, f := range faults {
@@ -106,8 +106,8 @@ func (c *checker) hasPathThroughout(route path, span interval) bool {
 	}) == fabric.Never
 }
 
-// checkLongGap counts a gap above the deadline as a violation, as an excused sample, or as neither.
-func (w *worker) checkLongGap(current gap, route path, rule gapRule) (isLate, isExcused bool) {
+// checkLongGap counts a gap above the deadline as a violation, as an exempted sample, or as neither.
+func (w *worker) checkLongGap(current gap, route path, rule gapRule) (isLate, isExempt bool) {
 	route.choices = w.listChoices(current.flow, current.interval)
 	if at := w.findOverdueGap(w.due, current.interval, route, rule, true); at != fabric.Never {
 		w.addViolation(rule.violation, w.newGapFinding(current, at), "%s, although a path works", w.formatGap(current))
@@ -116,16 +116,16 @@ func (w *worker) checkLongGap(current gap, route path, rule gapRule) (isLate, is
 	reason := w.explainDelay(current.interval, func(networks *view, hasLAGLimits bool) bool {
 		return w.findOverdueGap(networks, current.interval, route, rule, hasLAGLimits) != fabric.Never
 	})
-	if reason == excuseLAGChoice && rule.selectTimeline(w.sampling).findFirst(interval{current.start.Add(rule.deadline), current.end},
+	if reason == exemptionLAGChoice && rule.selectTimeline(w.sampling).findFirst(interval{current.start.Add(rule.deadline), current.end},
 		func(state *network, _ fabric.Instant) bool { return w.needsSeveralRelays(state, route) }) != fabric.Never {
-		reason = excuseMultipleRelays
+		reason = exemptionMultipleRelays
 	}
 	w.addExemption(rule.violation, cmp.Or(reason, rule.exemption))
-	if isExcused = hasPhysicalPath(reason); isExcused {
-		w.excusedGaps[rule.figure] = append(w.excusedGaps[rule.figure], convertToMilliseconds(current.getDuration()))
+	if isExempt = hasPhysicalPath(reason); isExempt {
+		w.exemptGaps[rule.figure] = append(w.exemptGaps[rule.figure], convertToMilliseconds(current.getDuration()))
 		w.addSlowSample("excused_"+rule.figure, current.getDuration(), w.newGapFinding(current, current.end), "%s: %s", reason, w.formatGap(current))
 	}
-	return false, isExcused
+	return false, isExempt
 }
 
 // findOverdueGap returns the first instant of span at which route has worked for the rule's deadline, or Never.
@@ -167,6 +167,6 @@ func (c *checker) reportGaps(results *findings, output *report.Report) {
 			results.addSlowSample("broadcast_gap_ms", longest.getDuration(), c.newGapFinding(longest, longest.end), "fault %d: %s", index, c.formatGap(longest))
 		}
 	}
-	output.Outage = report.NewFigure(outages, results.excusedGaps["outage_ms"])
-	output.BroadcastGap = report.NewFigure(broadcastGaps, results.excusedGaps["broadcast_gap_ms"])
+	output.Outage = report.NewFigure(outages, results.exemptGaps["outage_ms"])
+	output.BroadcastGap = report.NewFigure(broadcastGaps, results.exemptGaps["broadcast_gap_ms"])
 }

@@ -12,16 +12,16 @@ import (
 
 // Input is one recorded run.
 type Input struct {
-	Truth *Truth
-	Run   *history.Run
+	Oracle *Oracle
+	Run    *history.Run
 	// Logs holds every incarnation of every process, in any order.
 	Logs []history.Log
 	// Missing is empty unless a machine was lost.
 	Missing Missing
 }
 
-// Truth is the fabric as the lab built it, and where its VMs really were.
-type Truth struct {
+// Oracle is the fabric as the lab built it, and where its VMs really were.
+type Oracle struct {
 	Switches   []Node
 	Reflectors []Node
 	Racks      []Rack
@@ -68,7 +68,7 @@ type VM struct {
 type Event struct {
 	// At is the scheduled time, counted from Run.LoadStart.
 	At time.Duration
-	// VM is an index into Truth.VMs.
+	// VM is an index into Oracle.VMs.
 	VM int
 	// Rack is the new location, or fabric.NoRack for a deletion.
 	Rack fabric.RackID

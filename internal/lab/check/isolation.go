@@ -9,7 +9,7 @@ import (
 // isolation is an interval in which a running switch was certainly cut off from all reflectors.
 type isolation struct {
 	interval
-	// detectedAt is when the switch had declared every session down, and at most detectionAllowance after start.
+	// detectedAt is when the switch had declared every session down, and at most detectionGracePeriod after start.
 	detectedAt fabric.Instant
 }
 
@@ -21,7 +21,7 @@ func listIsolations(networks timeline, r *router) (isolations []isolation) {
 			outage := outages[slices.IndexFunc(outages, span.overlaps)]
 			detectedAt = max(detectedAt, r.findSessionDetection(reflector, outage.start))
 		}
-		isolations = append(isolations, isolation{span, min(detectedAt, span.start.Add(detectionAllowance))})
+		isolations = append(isolations, isolation{span, min(detectedAt, span.start.Add(detectionGracePeriod))})
 	}
 	return isolations
 }

@@ -12,14 +12,14 @@ import (
 // The cases in this file fix what a cut-off switch may advertise, remove and drop.
 
 var isolationCases = []violationCase{
-	{"switch advertises after it has detected a short isolation", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"switch advertises after it has detected a short isolation", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.isolate(1000, 1400, switch3)
 		s.detectIsolation(1180, switch3, choose(isBroken, reflectors, reflectors[:1]))
 		s.moveVM(1200, managedVM, 2)
 		s.advertise(1201, switch3, managedVM, 2, false)
 		s.setAddress(1410, holders, managedVM, 2)
 	}},
-	{"route passes a one-way partition that the switch has detected", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route passes a one-way partition that the switch has detected", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1000, 3000, history.Fault{Action: history.ActionPartition, Plane: "control", Nodes: reflectors, From: list(switch3), IsOneWay: true})
 		s.detectIsolation(choose[milliseconds](isBroken, 1180, 1220), switch3, reflectors)
 		s.moveVM(1200, managedVM, 2)
@@ -27,7 +27,7 @@ var isolationCases = []violationCase{
 		s.setAddress(1210, exclude(holders, switch3), managedVM, 2)
 		s.setAddress(3100, list(switch3), managedVM, 2)
 	}},
-	{"switch removes an address after it has detected an isolation", report.IsolatedDrops, excuseUndetectedRemoval, func(s *script, isBroken bool) {
+	{"switch removes an address after it has detected an isolation", report.IsolatedDrops, exemptionUndetectedRemoval, func(s *script, isBroken bool) {
 		s.isolate(1000, 3000, switch1)
 		s.detectIsolation(choose[milliseconds](isBroken, 1180, 1220), switch1, reflectors)
 		s.moveVM(990, managedVM, fabric.NoRack)
@@ -38,7 +38,7 @@ var isolationCases = []violationCase{
 		s.moveVM(1990, managedVM, fabric.NoRack)
 		s.setAddress(2000, holders, managedVM, fabric.NoRack)
 	}},
-	{"route is repeated after a later isolation is detectable", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route is repeated after a later isolation is detectable", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.isolate(1000, 2000, importers[2:]...)
 		s.moveVM(1100, managedVM, 2)
 		s.advertise(1110, switch3, managedVM, 2, false)
@@ -56,7 +56,7 @@ var isolationCases = []violationCase{
 		s.advertise(choose[milliseconds](isBroken, 4020, 4000), switch3, managedVM, 2, true)
 		s.setAddress(4010, holders, managedVM, fabric.NoRack)
 	}},
-	{"route passes a one-way partition into a starting reflector", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route passes a one-way partition into a starting reflector", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: true})
 		s.recoverSlowly(1000, 1800, reflector1)
 		s.moveVM(1140, managedVM, 2)
@@ -81,7 +81,7 @@ var isolationCases = []violationCase{
 		s.advertise(4605, switch4, managedVM, 2, false)
 		s.setAddress(4610, holders, managedVM, 2)
 	}},
-	{"recovering reflector gets the route 500 ms after the isolation's start", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"recovering reflector gets the route 500 ms after the isolation's start", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.recoverSlowly(500, 5000, reflector1)
 		s.isolate(1000, 1450, importers[2:]...)
 		s.detectIsolation(1180, switch3, reflectors)
@@ -100,7 +100,7 @@ var isolationCases = []violationCase{
 		s.moveVM(4100, managedVM, 1)
 		s.setAddress(4110, list(reflector1), managedVM, 1)
 	}},
-	{"route to a former rack passes through a reflector that replaces it before it serves", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route to a former rack passes through a reflector that replaces it before it serves", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)
 		s.setAddress(110, holders, managedVM, 2)
 		s.restart(500, reflector1, map[int]fabric.RackID{managedVM: 2})
@@ -114,7 +114,7 @@ var isolationCases = []violationCase{
 		s.moveVM(2000, managedVM, 2)
 		s.setAddress(2010, holders, managedVM, 2)
 	}},
-	{"one-way partition whose target includes the sender blocks its route", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"one-way partition whose target includes the sender blocks its route", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionPartition, Nodes: holders, From: choose(isBroken, holders, importers[2:]), IsOneWay: true})
 		s.addFault(1110, 4000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
 		s.moveVM(1090, managedVM, 2)
@@ -129,7 +129,7 @@ var isolationCases = []violationCase{
 		s.advertise(choose[milliseconds](isBroken, 4020, 4000), switch1, managedVM, 1, true)
 		s.setAddress(4010, holders, managedVM, fabric.NoRack)
 	}},
-	{"route reaches a lagging reflector before the detection, and the other later", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route reaches a lagging reflector before the detection, and the other later", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)
 		s.advertise(105, switch3, managedVM, 2, false)
 		s.setAddress(110, exclude(holders, reflector2), managedVM, 2)
@@ -142,21 +142,21 @@ var isolationCases = []violationCase{
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
 	{"aging continues a timeout from the isolation", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = 3 * time.Second
+		s.oracle.AddressTimeout = 3 * time.Second
 		s.isolate(1000, 4000, switch1)
-		s.addStep(2000, list(switch1), func(n *fakeNode, now fabric.Instant) { n.ObserveConfirmation(now, s.truth.VMs[unmanagedVM].Key, 1) })
+		s.addStep(2000, list(switch1), func(n *fakeNode, now fabric.Instant) { n.ObserveConfirmation(now, s.oracle.VMs[unmanagedVM].Key, 1) })
 		s.moveVM(2100, unmanagedVM, fabric.NoRack)
 		s.advertise(choose[milliseconds](isBroken, 6900, 7100), switch1, unmanagedVM, 1, true)
 		s.setAddress(7110, holders, unmanagedVM, fabric.NoRack)
 	}},
-	{"route did not reach the paused reflector's socket", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"route did not reach the paused reflector's socket", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: !isBroken})
 		s.addFault(1110, 4000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
 		s.moveVM(1090, managedVM, 2)
 		s.advertise(1100, switch3, managedVM, 2, false)
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
-	{"no sibling's route waits in a paused reflector's socket", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+	{"no sibling's route waits in a paused reflector's socket", report.IsolatedAdvertisements, exemptionUndetectedRoute, func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, choose(isBroken, importers[2:], list(switch3))...)
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionPause, Nodes: reflectors})
 		s.moveVM(1090, managedVM, 2)

@@ -7,11 +7,11 @@ import (
 	"bilvane.example/evpn/internal/lab/history"
 )
 
-// This file decides excuse 5: what the hash of a LAG, and the limit of one redirection, can prevent.
+// This file decides exemption 5: what the hash of a LAG, and the limit of one redirection, can prevent.
 
 // isAnnouncementMissed reports whether an unmanaged move may be known only beyond a partition from target at at.
-func (c *checker) isAnnouncementMissed(state *network, move *stay, target *router, at fabric.Instant) bool {
-	return !c.truth.VMs[c.truth.Events[move.event].VM].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack], target) &&
+func (c *checker) isAnnouncementMissed(state *network, move *locationEpoch, target *router, at fabric.Instant) bool {
+	return !c.oracle.VMs[c.oracle.Events[move.event].VM].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack], target) &&
 		!c.hasJoinedConfirmation(state, move, target, at)
 }
 
@@ -34,8 +34,8 @@ func (c *checker) mayMissAnnouncement(state *network, origin *rack, target *rout
 // hasJoinedConfirmation reports whether a switch of the move's rack that is joined to target
 // had confirmed the move half a deadline before at, and has not restarted since. Promise 5 forbids
 // advertising what it confirmed while cut off.
-func (c *checker) hasJoinedConfirmation(state *network, move *stay, target *router, at fabric.Instant) bool {
-	window, index := interval{move.start, at.Add(-moveDeadline / 2)}, int32(c.truth.Events[move.event].VM)
+func (c *checker) hasJoinedConfirmation(state *network, move *locationEpoch, target *router, at fabric.Instant) bool {
+	window, index := interval{move.start, at.Add(-moveDeadline / 2)}, int32(c.oracle.Events[move.event].VM)
 	return slices.ContainsFunc(c.racks[move.rack].links, func(l *link) bool {
 		isConfirmation := func(record routeRecord) bool {
 			if record.Kind != history.KindConfirmation || record.vm != index || record.Rack != move.rack || !window.contains(record.Time) {

@@ -185,10 +185,10 @@ func (c *checker) indexRoutes(r *router, process *incarnation) {
 	}
 }
 
-// applyAcknowledgement attributes record to the VM's latest stay in that rack.
+// applyAcknowledgement attributes record to the VM's latest location epoch in that rack.
 func (v *vm) applyAcknowledgement(record *routeRecord) {
-	for position := v.findStay(record.Time); position > 0; position-- {
-		if current := &v.stays[position]; current.rack == record.Rack {
+	for position := v.findLocationEpoch(record.Time); position > 0; position-- {
+		if current := &v.locationEpochs[position]; current.rack == record.Rack {
 			current.acknowledgedAt = min(current.acknowledgedAt, record.Time)
 			return
 		}

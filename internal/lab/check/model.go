@@ -9,9 +9,9 @@ import (
 	"bilvane.example/evpn/internal/lab/history"
 )
 
-// model is Truth, indexed, with times converted to instants.
+// model is Oracle, indexed, with times converted to instants.
 type model struct {
-	truth *Truth
+	oracle *Oracle
 	// routers holds the reflectors, then the switches.
 	routers, reflectors, switches []*router
 	routersByID                   map[fabric.RouterID]*router
@@ -68,8 +68,8 @@ type hosting struct {
 	segment *segment
 	// initialUntil is when the last VM that the rack had before the load leaves, or 0.
 	initialUntil fabric.Instant
-	// arrival is the stay that starts the interval, or nil if it starts before the load.
-	arrival *stay
+	// arrival is the location epoch that starts the interval, or nil if it starts before the load.
+	arrival *locationEpoch
 }
 
 type segment struct {
@@ -97,8 +97,8 @@ type vm struct {
 	segment *segment
 	// position is the VM's index in segment.vms.
 	position int32
-	// stays lists the true locations in order. The first starts at 0.
-	stays []stay
+	// locationEpochs lists the true locations in order. The first starts at 0.
+	locationEpochs []locationEpoch
 	// advertisements holds the routes that switches sent for their own racks.
 	advertisements []routeMessage
 	// acknowledgements holds those during the load, in any order.
@@ -111,20 +111,20 @@ type routeMessage struct {
 	sender *router
 }
 
-// stay is one true location of a VM. Its rack is NoRack while the VM does not exist.
-type stay struct {
+// locationEpoch is one true location of a VM. Its rack is NoRack while the VM does not exist.
+type locationEpoch struct {
 	start fabric.Instant
 	// acknowledgedAt is the first acknowledgement by a reflector, or Never.
 	acknowledgedAt fabric.Instant
 	rack           fabric.RackID
-	// event is an index into Truth.Events. It is unused in the first stay.
+	// event is an index into Oracle.Events. It is unused in the first location epoch.
 	event int32
 	// isJoin tells whether the rack lacked the tenant segment.
 	isJoin bool
 }
 
-func newModel(truth *Truth, loadStart fabric.Instant) *model {
-	m := &model{truth: truth, routersByID: map[fabric.RouterID]*router{}, segmentsByVNI: map[fabric.VNI]*segment{}}
+func newModel(oracle *Oracle, loadStart fabric.Instant) *model {
+	m := &model{oracle: oracle, routersByID: map[fabric.RouterID]*router{}, segmentsByVNI: map[fabric.VNI]*segment{}}
 	m.indexTopology()
 	m.indexVMs(loadStart)
 	scratch := make([]rackOccupancy, len(m.racks))
@@ -135,8 +135,8 @@ func newModel(truth *Truth, loadStart fabric.Instant) *model {
 }
 
 func (m *model) indexTopology() {
-	for index, source := range slices.Concat(m.truth.Reflectors, m.truth.Switches) {
-		current := &router{Node: source, index: index, isReflector: index < len(m.truth.Reflectors)}
+	for index, source := range slices.Concat(m.oracle.Reflectors, m.oracle.Switches) {
+		current := &router{Node: source, index: index, isReflector: index < len(m.oracle.Reflectors)}
 		if current.isReflector {
 			current.reflectors = []*router{current}
 		}
@@ -146,13 +146,13 @@ func (m *model) indexTopology() {
 		m.routers = append(m.routers, current)
 		m.routersByID[source.ID] = current
 	}
-	m.reflectors, m.switches = m.routers[:len(m.truth.Reflectors)], m.routers[len(m.truth.Reflectors):]
+	m.reflectors, m.switches = m.routers[:len(m.oracle.Reflectors)], m.routers[len(m.oracle.Reflectors):]
 	lastID := fabric.NoRack
-	for _, source := range m.truth.Racks {
+	for _, source := range m.oracle.Racks {
 		lastID = max(lastID, source.ID)
 	}
 	m.racks = make([]rack, lastID+1)
-	for _, source := range m.truth.Racks {
+	for _, source := range m.oracle.Racks {
 		for _, id := range source.Switches {
 			current := &link{index: len(m.links), rack: source.ID, owner: m.routersByID[id]}
 			m.links = append(m.links, current)
@@ -164,9 +164,9 @@ func (m *model) indexTopology() {
 }
 
 func (m *model) indexVMs(loadStart fabric.Instant) {
-	m.vms, m.summaries = make([]vm, len(m.truth.VMs)), make([]vmSummary, len(m.truth.VMs))
-	initialStays := make([]stay, len(m.truth.VMs))
-	for index, source := range m.truth.VMs {
+	m.vms, m.summaries = make([]vm, len(m.oracle.VMs)), make([]vmSummary, len(m.oracle.VMs))
+	initialLocationEpochs := make([]locationEpoch, len(m.oracle.VMs))
+	for index, source := range m.oracle.VMs {
 		current := m.segmentsByVNI[source.Key.VNI]
 		if current == nil {
 			current = &segment{index: len(m.segments), vni: source.Key.VNI}
@@ -177,18 +177,18 @@ func (m *model) indexVMs(loadStart fabric.Instant) {
 		if source.Rack != fabric.NoRack {
 			current.initialDigest.Add(uint64(source.Key.MAC), source.Rack)
 		}
-		initialStays[index].rack = source.Rack
-		m.vms[index] = vm{segment: current, position: int32(len(current.vms) - 1), stays: initialStays[index : index+1 : index+1]}
+		initialLocationEpochs[index].rack = source.Rack
+		m.vms[index] = vm{segment: current, position: int32(len(current.vms) - 1), locationEpochs: initialLocationEpochs[index : index+1 : index+1]}
 		m.summaries[index] = vmSummary{vni: current.vni, position: m.vms[index].position, initialRack: source.Rack}
 	}
-	for index, event := range m.truth.Events {
+	for index, event := range m.oracle.Events {
 		current := &m.vms[event.VM]
-		if len(current.stays) == 1 {
+		if len(current.locationEpochs) == 1 {
 			current.segment.mobileVMs = append(current.segment.mobileVMs, int32(event.VM))
 			m.summaries[event.VM].isMobile = true
 		}
 		current.segment.events = append(current.segment.events, index)
-		current.stays = append(current.stays, stay{
+		current.locationEpochs = append(current.locationEpochs, locationEpoch{
 			start: loadStart.Add(event.At), acknowledgedAt: fabric.Never, rack: event.Rack, event: int32(index),
 		})
 	}
@@ -202,7 +202,7 @@ func (m *model) findVM(key fabric.Key) (index int32, isKnown bool) {
 	if len(m.summaries) == 0 {
 		return 0, false
 	}
-	offset := key.MAC - m.truth.VMs[0].Key.MAC
+	offset := key.MAC - m.oracle.VMs[0].Key.MAC
 	return int32(offset), offset < fabric.MAC(len(m.summaries)) && m.summaries[offset].vni == key.VNI
 }
 
@@ -223,14 +223,14 @@ func (m *model) indexHostings(current *segment, loadStart fabric.Instant, occupa
 		return &target.hostings[len(target.hostings)-1]
 	}
 	for _, index := range current.vms {
-		if vm := &m.vms[index]; vm.stays[0].rack != fabric.NoRack {
-			entry := addVM(vm.stays[0].rack, 0)
-			entry.initialUntil = max(entry.initialUntil, vm.getStayEnd(0))
+		if vm := &m.vms[index]; vm.locationEpochs[0].rack != fabric.NoRack {
+			entry := addVM(vm.locationEpochs[0].rack, 0)
+			entry.initialUntil = max(entry.initialUntil, vm.getLocationEpochEnd(0))
 		}
 	}
 	for _, index := range current.events {
-		vm, position := m.findEventStay(index)
-		at, from, to := loadStart.Add(m.truth.Events[index].At), vm.stays[position-1].rack, &vm.stays[position]
+		vm, position := m.findEventLocationEpoch(index)
+		at, from, to := loadStart.Add(m.oracle.Events[index].At), vm.locationEpochs[position-1].rack, &vm.locationEpochs[position]
 		if to.rack != fabric.NoRack {
 			entry := addVM(to.rack, at)
 			if to.isJoin = occupancy[to.rack].count == 1; to.isJoin {
@@ -244,10 +244,10 @@ func (m *model) indexHostings(current *segment, loadStart fabric.Instant, occupa
 	}
 }
 
-// findEventStay returns the VM of an event, and the index of the stay that the event starts.
-func (m *model) findEventStay(event int) (*vm, int) {
-	vm := &m.vms[m.truth.Events[event].VM]
-	return vm, 1 + sort.Search(len(vm.stays)-1, func(index int) bool { return int(vm.stays[index+1].event) >= event })
+// findEventLocationEpoch returns the VM of an event, and the index of the location epoch that the event starts.
+func (m *model) findEventLocationEpoch(event int) (*vm, int) {
+	vm := &m.vms[m.oracle.Events[event].VM]
+	return vm, 1 + sort.Search(len(vm.locationEpochs)-1, func(index int) bool { return int(vm.locationEpochs[index+1].event) >= event })
 }
 
 // findLink returns nil if there is no such attachment.
@@ -272,24 +272,26 @@ func (r *router) hasRack(id fabric.RackID) bool {
 	return slices.ContainsFunc(r.links, func(candidate *link) bool { return candidate.rack == id })
 }
 
-// findStay returns the index of the stay that contains at.
-func (v *vm) findStay(at fabric.Instant) int {
-	return sort.Search(len(v.stays)-1, func(index int) bool { return v.stays[index+1].start > at })
+// findLocationEpoch returns the index of the location epoch that contains at.
+func (v *vm) findLocationEpoch(at fabric.Instant) int {
+	return sort.Search(len(v.locationEpochs)-1, func(index int) bool { return v.locationEpochs[index+1].start > at })
 }
 
-func (v *vm) getRackAt(at fabric.Instant) fabric.RackID { return v.stays[v.findStay(at)].rack }
+func (v *vm) getRackAt(at fabric.Instant) fabric.RackID {
+	return v.locationEpochs[v.findLocationEpoch(at)].rack
+}
 
-func (v *vm) getStayEnd(index int) fabric.Instant {
-	if index+1 == len(v.stays) {
+func (v *vm) getLocationEpochEnd(index int) fabric.Instant {
+	if index+1 == len(v.locationEpochs) {
 		return fabric.Never
 	}
-	return v.stays[index+1].start
+	return v.locationEpochs[index+1].start
 }
 
-// findNextStay returns the first index from first on of a stay in id that starts by at, or -1.
-func (v *vm) findNextStay(first int, id fabric.RackID, at fabric.Instant) int {
-	for index := first; index < len(v.stays) && v.stays[index].start <= at; index++ {
-		if v.stays[index].rack == id {
+// findNextLocationEpoch returns the first index from first on of a location epoch in id that starts by at, or -1.
+func (v *vm) findNextLocationEpoch(first int, id fabric.RackID, at fabric.Instant) int {
+	for index := first; index < len(v.locationEpochs) && v.locationEpochs[index].start <= at; index++ {
+		if v.locationEpochs[index].rack == id {
 			return index
 		}
 	}

@@ -12,8 +12,8 @@ import (
 // checkMoves times each move and creation of one VM on one switch.
 func (c *routerCheck) checkMoves() {
 	first := 0
-	for index := 1; index < len(c.vm.stays); index++ {
-		current := &c.vm.stays[index]
+	for index := 1; index < len(c.vm.locationEpochs); index++ {
+		current := &c.vm.locationEpochs[index]
 		for first+1 < len(c.entries) && c.entries[first+1].start <= current.start {
 			first++
 		}
@@ -24,11 +24,11 @@ func (c *routerCheck) checkMoves() {
 	}
 }
 
-// checkMove finds the intervals in which the switch points neither to the given stay nor to a later
-// one, starting from the entry firstEntry. The next stay takes over at its own deadline.
+// checkMove finds the intervals in which the switch points neither to the given location epoch nor to a later
+// one, starting from the entry firstEntry. The next location epoch takes over at its own deadline.
 func (c *routerCheck) checkMove(index, firstEntry int) {
-	move, stayEnd := &c.vm.stays[index], c.vm.getStayEnd(index)
-	deadline, nextDeadline := move.start.Add(moveDeadline), addSaturating(stayEnd, moveDeadline)
+	move, locationEpochEnd := &c.vm.locationEpochs[index], c.vm.getLocationEpochEnd(index)
+	deadline, nextDeadline := move.start.Add(moveDeadline), addSaturating(locationEpochEnd, moveDeadline)
 	isOwnRack := c.router.hasRack(move.rack)
 	convergedAt, lateAt := fabric.Instant(0), fabric.Never
 	// reason explains delay, the longest interval beyond the deadline that is no violation.
@@ -42,15 +42,15 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 		// The switch is concerned while it imports the tenant segment or its rack hosts the VM.
 		concernedAt := move.start
 		if current.period == nil {
-			if !isOwnRack || wrong.start >= stayEnd {
+			if !isOwnRack || wrong.start >= locationEpochEnd {
 				continue
 			}
-			wrong.end = min(wrong.end, stayEnd)
-		} else if !isOwnRack || wrong.start >= stayEnd {
+			wrong.end = min(wrong.end, locationEpochEnd)
+		} else if !isOwnRack || wrong.start >= locationEpochEnd {
 			concernedAt = max(concernedAt, current.period.start)
 		}
-		if match := c.vm.findNextStay(index, current.rack, wrong.end); match >= 0 {
-			wrong.end = c.vm.stays[match].start
+		if match := c.vm.findNextLocationEpoch(index, current.rack, wrong.end); match >= 0 {
+			wrong.end = c.vm.locationEpochs[match].start
 		}
 		if concernedAt == move.start && (wrong.start < deadline || wrong.start == convergedAt) {
 			if convergedAt = max(convergedAt, move.start); wrong.start < wrong.end {
@@ -74,20 +74,20 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 
 // selectMoveView returns the view that decides whether the switch, which holds current, must know move. Both the
 // VM's rack and the switch must have had the tenant segment for the move to need no join.
-func (c *routerCheck) selectMoveView(move *stay, current entry) *view {
+func (c *routerCheck) selectMoveView(move *locationEpoch, current entry) *view {
 	if move.isJoin || current.period == nil || current.period.completeAt > move.start {
 		return c.due
 	}
 	return c.relaying
 }
 
-// recordMove adds the result of checkMove to the outcome of the given stay. convergedAt is 0 if the switch is not concerned.
+// recordMove adds the result of checkMove to the outcome of the given location epoch. convergedAt is 0 if the switch is not concerned.
 func (c *routerCheck) recordMove(index int, convergedAt, lateAt fabric.Instant, reason string, delay time.Duration) {
-	result, deadline := &c.moveOutcomes[c.vm.stays[index].event], c.vm.stays[index].start.Add(moveDeadline)
+	result, deadline := &c.moveOutcomes[c.vm.locationEpochs[index].event], c.vm.locationEpochs[index].start.Add(moveDeadline)
 	if lateAt != fabric.Never {
 		result.merge(outcome{late: c.router, lateAt: lateAt, lateCount: 1})
 	} else if hasPhysicalPath(reason) {
-		result.merge(outcome{excused: c.router, excusedDelay: delay})
+		result.merge(outcome{exempt: c.router, exemptDelay: delay})
 		c.addExemption(report.LateMoves, reason)
 		return
 	}
@@ -105,17 +105,17 @@ func (c *routerCheck) recordMove(index int, convergedAt, lateAt fabric.Instant, 
 	}
 }
 
-// findMoveExemption returns why the switch need not know the given stay at at, or "".
+// findMoveExemption returns why the switch need not know the given location epoch at at, or "".
 func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Instant, hasLAGLimits bool) string {
-	isUnreachable := func(current *stay) bool {
+	isUnreachable := func(current *locationEpoch) bool {
 		return !state.isReachable(c.router, &c.racks[current.rack]) || hasLAGLimits && c.isAnnouncementMissed(state, current, c.router, at)
 	}
-	move := &c.vm.stays[index]
+	move := &c.vm.locationEpochs[index]
 	if isUnreachable(move) {
 		return exemptMoveUnreachable
 	}
-	for position := index + 1; position < len(c.vm.stays); position++ {
-		later := &c.vm.stays[position]
+	for position := index + 1; position < len(c.vm.locationEpochs); position++ {
+		later := &c.vm.locationEpochs[position]
 		if later.start > at {
 			break
 		}
@@ -129,20 +129,20 @@ func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Ins
 	return ""
 }
 
-// isUnadvertisedReturn reports whether the given stay is in an earlier stay's rack, and no switch has
-// advertised that rack from its start until at. Any acknowledgement is then of the earlier stay.
+// isUnadvertisedReturn reports whether the given location epoch is in an earlier location epoch's rack, and no switch has
+// advertised that rack from its start until at. Any acknowledgement is then of the earlier location epoch.
 func (v *vm) isUnadvertisedReturn(index int, at fabric.Instant) bool {
-	move := &v.stays[index]
-	return slices.ContainsFunc(v.stays[1:index], func(earlier stay) bool { return earlier.rack == move.rack }) &&
+	move := &v.locationEpochs[index]
+	return slices.ContainsFunc(v.locationEpochs[1:index], func(earlier locationEpoch) bool { return earlier.rack == move.rack }) &&
 		!slices.ContainsFunc(v.advertisements, func(sent routeMessage) bool {
 			return sent.Rack == move.rack && sent.Flag == 0 && interval{move.start, at}.contains(sent.Time)
 		})
 }
 
-// findFirstDue returns the first instant of overdue at which the switch must know the given stay, or Never. The
+// findFirstDue returns the first instant of overdue at which the switch must know the given location epoch, or Never. The
 // deadline starts again when the announcement can no longer be missed, as it does when a path returns.
 func (c *routerCheck) findFirstDue(networks *view, overdue interval, index int, hasLAGLimits bool) fabric.Instant {
-	move := &c.vm.stays[index]
+	move := &c.vm.locationEpochs[index]
 	for {
 		at := networks.move.findFirst(overdue, func(state *network, at fabric.Instant) bool {
 			return c.findMoveExemption(state, index, at, hasLAGLimits) == ""

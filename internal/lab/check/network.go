@@ -25,7 +25,7 @@ type hopLimits struct {
 }
 
 var (
-	// deadlineLimits are those of excuse 6, so they apply to deadlines only.
+	// deadlineLimits are those of exemption 6, so they apply to deadlines only.
 	deadlineLimits = hopLimits{maxHopDelay, maxHopLoss}
 	// physicalLimits leave every hop that passes some packets.
 	physicalLimits = hopLimits{math.MaxInt64, math.Nextafter(1, 0)}
@@ -37,8 +37,8 @@ type condition struct {
 	fault  *fault
 	router *router
 	phase  routerFlags
-	// isExcuse marks CPU starvation, or a phase that only excuse 6 allows.
-	isExcuse bool
+	// isExemption marks CPU starvation, or a phase that only exemption 6 allows.
+	isExemption bool
 }
 
 type routerFlags uint8
@@ -105,7 +105,7 @@ func (m *model) buildTimeline(conditions []condition, limits hopLimits) timeline
 	for index := range result {
 		state := &network{
 			interval: interval{boundaries[index], boundaries[index+1]}, hopLimits: limits,
-			siteDelay: min(m.truth.SiteRTT/2, maxHopDelay), routers: make([]routerState, len(m.routers)),
+			siteDelay: min(m.oracle.SiteRTT/2, maxHopDelay), routers: make([]routerState, len(m.routers)),
 		}
 		for _, current := range conditions {
 			if current.contains(state.start) {

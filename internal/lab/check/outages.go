@@ -10,21 +10,21 @@ import (
 
 // This file measures how long each fault delays moves and forwarding. Nothing is exempt, and nothing is a violation.
 
-// findArrival returns when the switch first points to the given stay or a later one, starting from the entry firstEntry.
+// findArrival returns when the switch first points to the given location epoch or a later one, starting from the entry firstEntry.
 // It is earlier if the switch stops needing the tenant segment, or the VM is deleted.
 func (c *routerCheck) findArrival(index, firstEntry int) fabric.Instant {
 	limit := c.table.end
-	if deletion := c.vm.findNextStay(index, fabric.NoRack, limit); deletion >= 0 {
-		limit = c.vm.stays[deletion].start
+	if deletion := c.vm.findNextLocationEpoch(index, fabric.NoRack, limit); deletion >= 0 {
+		limit = c.vm.locationEpochs[deletion].start
 	}
 	for position := firstEntry; position < len(c.entries); position++ {
 		current := c.entries[position]
-		start, end := max(current.start, c.vm.stays[index].start), c.table.getEntryEnd(c.entries, position)
+		start, end := max(current.start, c.vm.locationEpochs[index].start), c.table.getEntryEnd(c.entries, position)
 		at := fabric.Never
 		if current.period == nil {
 			at = c.findImportEnd(c.vm.segment, start)
-		} else if match := c.vm.findNextStay(index, current.rack, end); match >= 0 {
-			at = max(start, c.vm.stays[match].start)
+		} else if match := c.vm.findNextLocationEpoch(index, current.rack, end); match >= 0 {
+			at = max(start, c.vm.locationEpochs[match].start)
 		}
 		if at < end {
 			return min(at, limit)
@@ -53,11 +53,11 @@ func (c *routerCheck) findImportEnd(s *segment, at fabric.Instant) fabric.Instan
 func (c *checker) reportRecovery(results *findings, output *report.Report) {
 	hasMove := false
 	for event, result := range results.moveOutcomes {
-		vm, position := c.findEventStay(event)
-		if vm.stays[position].rack == fabric.NoRack || vm.stays[position-1].rack == fabric.NoRack {
+		vm, position := c.findEventLocationEpoch(event)
+		if vm.locationEpochs[position].rack == fabric.NoRack || vm.locationEpochs[position-1].rack == fabric.NoRack {
 			continue
 		}
-		delay := interval{vm.stays[position].start, result.reachedAt}
+		delay := interval{vm.locationEpochs[position].start, result.reachedAt}
 		if hasMove = true; delay.end.Sub(delay.start) <= moveDeadline {
 			continue
 		}
@@ -98,7 +98,7 @@ func (c *checker) reportForwarding(output *report.Report) {
 	starts := map[*incarnation]*forwardingStart{}
 	for index := range c.packets {
 		sent := &c.packets[index]
-		owner := c.routersByID[c.truth.RestartFlows[sent.id.Flow]]
+		owner := c.routersByID[c.oracle.RestartFlows[sent.id.Flow]]
 		if owner == nil || owner.isMissing {
 			continue
 		}
@@ -122,7 +122,7 @@ func (c *checker) reportForwarding(output *report.Report) {
 			if !arrival.isDelivered || arrival.link < 0 || sent.isBroadcast() || ingress == nil {
 				continue
 			}
-			isProbe := sent.isProbe || c.truth.RestartFlows[sent.id.Flow] != 0
+			isProbe := sent.isProbe || c.oracle.RestartFlows[sent.id.Flow] != 0
 			// A process that was running when the packet was sent cannot be mistaken for its predecessor.
 			if start := starts[target.links[arrival.link].owner.findLastStart(sent.sentAt)]; start != nil && (isProbe || sent.sentAt > start.probedUntil) {
 				start.inbound = min(start.inbound, arrival.at)

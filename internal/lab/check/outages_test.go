@@ -57,7 +57,7 @@ func TestRecoveryIsTakenOverOnlyByALaterFault(t *testing.T) {
 func TestForwardingEndsWithTheLaterDirection(t *testing.T) {
 	s := newScript()
 	s.restart(1000, switch1, nil)
-	s.truth.RestartFlows = map[uint32]fabric.RouterID{100: switch1}
+	s.oracle.RestartFlows = map[uint32]fabric.RouterID{100: switch1}
 	for index, at := range []milliseconds{1150, 1400, 1500} {
 		frame := s.sendPacket(at, history.Packet{ID: history.PacketID{Flow: 100, Index: uint32(index)}, Destination: 2})
 		if index > 0 {
@@ -80,7 +80,7 @@ func TestForwardingEndsWithTheLaterDirection(t *testing.T) {
 func TestBackgroundTrafficShowsForwardingOnlyAfterTheRestartFlows(t *testing.T) {
 	s := newScript()
 	s.restart(1000, switch1, nil)
-	s.truth.RestartFlows = map[uint32]fabric.RouterID{100: switch1}
+	s.oracle.RestartFlows = map[uint32]fabric.RouterID{100: switch1}
 	for index, at := range []milliseconds{1150, 2000} {
 		s.sendPacket(at, history.Packet{ID: history.PacketID{Flow: 100, Index: uint32(index)}, Destination: 2})
 	}

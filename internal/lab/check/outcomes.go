@@ -17,9 +17,9 @@ type outcome struct {
 	late      *router
 	lateAt    fabric.Instant
 	lateCount int
-	// excused is the switch with the longest delay that excuse 5 or 6 covers, or nil.
-	excused      *router
-	excusedDelay time.Duration
+	// exempt is the switch with the longest delay that exemption 5 or 6 covers, or nil.
+	exempt      *router
+	exemptDelay time.Duration
 	// reachedAt is when a move had reached every running switch, with no exemption.
 	reachedAt fabric.Instant
 }
@@ -32,8 +32,8 @@ func (o *outcome) merge(other outcome) {
 		o.late, o.lateAt = other.late, other.lateAt
 	}
 	o.lateCount, o.reachedAt = o.lateCount+other.lateCount, max(o.reachedAt, other.reachedAt)
-	if other.excused != nil && (o.excused == nil || other.excusedDelay > o.excusedDelay || other.excusedDelay == o.excusedDelay && other.excused.index < o.excused.index) {
-		o.excused, o.excusedDelay = other.excused, other.excusedDelay
+	if other.exempt != nil && (o.exempt == nil || other.exemptDelay > o.exemptDelay || other.exemptDelay == o.exemptDelay && other.exempt.index < o.exempt.index) {
+		o.exempt, o.exemptDelay = other.exempt, other.exemptDelay
 	}
 }
 
@@ -45,27 +45,27 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 			resyncs = append(resyncs, interval{process.start, min(process.getServingStart(), process.end)})
 		}
 	}
-	var samples, excused moveSamples
+	var samples, exempt moveSamples
 	bySecond := map[int][]float64{}
 	for index, result := range results.moveOutcomes {
-		vm, position := c.findEventStay(index)
-		move, location := &vm.stays[position], finding{vm: int32(c.truth.Events[index].VM)}
+		vm, position := c.findEventLocationEpoch(index)
+		move, location := &vm.locationEpochs[position], finding{vm: int32(c.oracle.Events[index].VM)}
 		if result.late != nil {
 			location.at, location.router = result.lateAt, result.late
 			results.addViolation(report.LateMoves, location, "does not point to rack %d or a later location, %v after the move (late switches: %d)",
 				move.rack, result.lateAt.Sub(move.start), result.lateCount)
 		}
-		if move.rack == fabric.NoRack || vm.stays[position-1].rack == fabric.NoRack {
+		if move.rack == fabric.NoRack || vm.locationEpochs[position-1].rack == fabric.NoRack {
 			continue
 		}
 		isDuringResync := slices.ContainsFunc(resyncs, func(span interval) bool { return span.contains(move.start) })
-		if result.excused != nil {
-			location.at, location.router = move.start.Add(result.excusedDelay), result.excused
-			results.addSlowSample("excused_move_ms", result.excusedDelay, location, "did not point to rack %d for %v", move.rack, result.excusedDelay)
-			excused.add(result.excusedDelay, move.isJoin, isDuringResync)
+		if result.exempt != nil {
+			location.at, location.router = move.start.Add(result.exemptDelay), result.exempt
+			results.addSlowSample("excused_move_ms", result.exemptDelay, location, "did not point to rack %d for %v", move.rack, result.exemptDelay)
+			exempt.add(result.exemptDelay, move.isJoin, isDuringResync)
 		}
 		if result.last == nil {
-			if result.excused == nil {
+			if result.exempt == nil {
 				results.exempted[exemptMoveWithoutSample]++
 			}
 			continue
@@ -78,9 +78,9 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 		bySecond[second] = append(bySecond[second], convertToMilliseconds(latency))
 	}
 	output.MoveTimeline = report.NewTimeline(bySecond)
-	output.Move = report.NewFigure(samples.all, excused.all)
-	output.MoveDuringResync = report.NewFigure(samples.duringResync, excused.duringResync)
-	output.MoveWithJoin = report.NewFigure(samples.withJoin, excused.withJoin)
+	output.Move = report.NewFigure(samples.all, exempt.all)
+	output.MoveDuringResync = report.NewFigure(samples.duringResync, exempt.duringResync)
+	output.MoveWithJoin = report.NewFigure(samples.withJoin, exempt.withJoin)
 }
 
 // moveSamples holds the samples of each figure of moves, in milliseconds.
@@ -97,7 +97,7 @@ func (samples *moveSamples) add(latency time.Duration, isJoin, isDuringResync bo
 }
 
 func (c *checker) reportFailures(results *findings, output *report.Report) {
-	var samples, excused []float64
+	var samples, exempt []float64
 	for index, result := range results.failureOutcomes {
 		current, subject := c.failures[index], c.failures[index].owner.Name
 		if !current.isSwitch {
@@ -109,11 +109,11 @@ func (c *checker) reportFailures(results *findings, output *report.Report) {
 			results.addViolation(report.LateWithdrawals, location, "still uses %s, %v after its %s (late switches: %d)",
 				subject, result.lateAt.Sub(current.fault.StartedAt), current.fault.Action, result.lateCount)
 		}
-		if result.excused != nil {
-			location.at, location.router = current.getOverdueInterval().start.Add(result.excusedDelay-failoverDeadline), result.excused
-			results.addSlowSample("excused_withdrawal_ms", result.excusedDelay, location, "used %s for %v after the first detection", subject, result.excusedDelay)
-			excused = append(excused, convertToMilliseconds(result.excusedDelay))
-			raiseFigure(&figures.ExcusedWithdrawal, convertToMilliseconds(result.excusedDelay))
+		if result.exempt != nil {
+			location.at, location.router = current.getOverdueInterval().start.Add(result.exemptDelay-failoverDeadline), result.exempt
+			results.addSlowSample("excused_withdrawal_ms", result.exemptDelay, location, "used %s for %v after the first detection", subject, result.exemptDelay)
+			exempt = append(exempt, convertToMilliseconds(result.exemptDelay))
+			raiseFigure(&figures.ExemptWithdrawal, convertToMilliseconds(result.exemptDelay))
 		}
 		if current.detectedAt == fabric.Never {
 			results.exempted[exemptFailureUndetected]++
@@ -121,7 +121,7 @@ func (c *checker) reportFailures(results *findings, output *report.Report) {
 		}
 		raiseFigure(&figures.Detection, convertToMilliseconds(current.detectedAt.Sub(current.fault.StartedAt)))
 		// The link's own switch needs no message, so alone it says nothing about a withdrawal that the others got late.
-		if result.last != nil && (result.excused == nil || result.last != current.owner || result.late != nil) {
+		if result.last != nil && (result.exempt == nil || result.last != current.owner || result.late != nil) {
 			latency := max(0, result.lastAt.Sub(current.detectedAt))
 			location.at, location.router = result.lastAt, result.last
 			results.addSlowSample("withdrawal_ms", latency, location, "was last to stop using %s, %v after the first detection", subject, latency)
@@ -129,7 +129,7 @@ func (c *checker) reportFailures(results *findings, output *report.Report) {
 			raiseFigure(&figures.Withdrawal, convertToMilliseconds(latency))
 		}
 	}
-	output.Withdrawal = report.NewFigure(samples, excused)
+	output.Withdrawal = report.NewFigure(samples, exempt)
 }
 
 func raiseFigure(figure **float64, value float64) {

@@ -13,8 +13,8 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 )
 
-// flightAllowance is how long a packet may be in flight, apart from the delay between sites.
-const flightAllowance = 200 * time.Millisecond
+// flightGracePeriod is how long a packet may be in flight, apart from the delay between sites.
+const flightGracePeriod = 200 * time.Millisecond
 
 // packet is a test packet as its rack sent it.
 type packet struct {

@@ -10,7 +10,7 @@ import (
 // reportPreparedMoves counts the unicast packets that a prepared move could have lost, and those that were lost.
 func (c *checker) reportPreparedMoves(output *report.Report) {
 	var counts report.PreparedMoves
-	for _, event := range c.truth.Events {
+	for _, event := range c.oracle.Events {
 		if event.IsPrepared {
 			counts.Count++
 		}
@@ -20,7 +20,7 @@ func (c *checker) reportPreparedMoves(output *report.Report) {
 	}
 	for index := range c.packets {
 		sent := &c.packets[index]
-		flight := interval{sent.sentAt, sent.sentAt.Add(flightAllowance + c.truth.SiteRTT)}
+		flight := interval{sent.sentAt, sent.sentAt.Add(flightGracePeriod + c.oracle.SiteRTT)}
 		racks := c.listPreparedRacks(sent, flight)
 		if racks == nil || !c.isSourceSettled(sent) || slices.ContainsFunc(racks, c.isRackMissing) {
 			continue
@@ -47,12 +47,12 @@ func (c *checker) listPreparedRacks(sent *packet, flight interval) []fabric.Rack
 		return nil
 	}
 	vm := &c.vms[index]
-	stays := vm.stays[vm.findStay(flight.start.Add(-moveDeadline)) : vm.findStay(flight.end)+1]
-	if len(stays) == 1 || slices.ContainsFunc(stays[1:], func(move stay) bool { return !c.truth.Events[move.event].IsPrepared }) {
+	locationEpochs := vm.locationEpochs[vm.findLocationEpoch(flight.start.Add(-moveDeadline)) : vm.findLocationEpoch(flight.end)+1]
+	if len(locationEpochs) == 1 || slices.ContainsFunc(locationEpochs[1:], func(move locationEpoch) bool { return !c.oracle.Events[move.event].IsPrepared }) {
 		return nil
 	}
 	racks := []fabric.RackID{sent.source}
-	for _, current := range stays {
+	for _, current := range locationEpochs {
 		racks = append(racks, current.rack)
 	}
 	return racks
@@ -61,6 +61,6 @@ func (c *checker) listPreparedRacks(sent *packet, flight interval) []fabric.Rack
 // isSourceSettled is false while the sender's own unprepared arrival may keep its switches joining the tenant segment.
 func (c *checker) isSourceSettled(sent *packet) bool {
 	return slices.ContainsFunc(c.racks[sent.source].findHostings(c.segmentsByVNI[sent.destination.VNI]), func(host hosting) bool {
-		return host.contains(sent.sentAt) && (host.arrival == nil || c.truth.Events[host.arrival.event].IsPrepared || sent.sentAt.Sub(host.start) >= moveDeadline)
+		return host.contains(sent.sentAt) && (host.arrival == nil || c.oracle.Events[host.arrival.event].IsPrepared || sent.sentAt.Sub(host.start) >= moveDeadline)
 	})
 }

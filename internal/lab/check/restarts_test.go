@@ -16,7 +16,7 @@ func (s *script) omitSegmentAfterRestart(incarnation uint32, startAt, servingAt 
 	s.addFault(startAt-80, startAt, history.Fault{Action: history.ActionKill, Nodes: list(switch5)})
 	s.addStep(startAt, list(switch5), func(n *fakeNode, now fabric.Instant) {
 		*n = *s.startNode(switch5, incarnation, now)
-		n.setAddress(now, s.truth.VMs[otherTenantVM].Key, 3)
+		n.setAddress(now, s.oracle.VMs[otherTenantVM].Key, 3)
 		n.ObserveSegment(now, otherVNI, node.SegmentComplete)
 	})
 	s.setServing(servingAt, switch5, true)
@@ -34,14 +34,14 @@ func (s *script) joinWithImpairedSource(loss float64, impairedUntil, joinedAt mi
 }
 
 var restartCases = []violationCase{
-	{"switch that lacks an address serves again after another restart", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"switch that lacks an address serves again after another restart", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.moveManagedVMToRack3()
 		s.isolate(500, 4900, switch5)
 		s.omitSegmentAfterRestart(1, 1000, 1500)
 		s.omitSegmentAfterRestart(2, 1800, 4990)
 		s.joinSegment(choose[milliseconds](isBroken, 6000, 5980), switch5, map[int]fabric.RackID{managedVM: 3})
 	}},
-	{"reflector that has stopped serving gets a missing address late, and then its deletion", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"reflector that has stopped serving gets a missing address late, and then its deletion", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		s.partition(0, 12000, "control", list(reflector1), nil)
 		s.restartWithLoss(1000, reflector1, "empty")
 		s.setServing(12100, reflector1, false)
@@ -50,7 +50,7 @@ var restartCases = []violationCase{
 		s.setAddress(14010, holders, vmInRack2, fabric.NoRack)
 		s.setServing(15000, reflector1, true)
 	}},
-	{"old disk's location is removed, and then the stay after that deletion has ended", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"old disk's location is removed, and then the stay after that deletion has ended", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, fabric.NoRack)
 		s.setAddress(110, holders, managedVM, fabric.NoRack)
 		s.moveVM(200, managedVM, 2)
@@ -62,8 +62,8 @@ var restartCases = []violationCase{
 		s.setAddress(950, holders, managedVM, choose[fabric.RackID](isBroken, 1, 2))
 		s.setAddress(960, holders, managedVM, fabric.NoRack)
 	}},
-	{"kept disk has an acknowledged record that has not timed out there", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = 2 * time.Second
+	{"kept disk has an acknowledged record that has not timed out there", report.LostAddresses, exemptionCopiesLost, func(s *script, isBroken bool) {
+		s.oracle.AddressTimeout = 2 * time.Second
 		s.acknowledge(50, reflector1, vmInRack2, 2)
 		for _, l := range []history.Link{rack2Link3, rack2Link4} {
 			s.failLink(100, 3000, l)
@@ -79,8 +79,8 @@ var restartCases = []violationCase{
 		s.addFault(3000, 4950, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
 		s.setAddress(5500, holders, vmInRack2, 2)
 	}},
-	{"no stored timeout replaces the record of an old disk", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = 2 * time.Second
+	{"no stored timeout replaces the record of an old disk", report.LostAddresses, exemptionCopiesLost, func(s *script, isBroken bool) {
+		s.oracle.AddressTimeout = 2 * time.Second
 		for _, l := range []history.Link{rack2Link3, rack2Link4} {
 			s.failLink(100, 3000, l)
 			s.setNextHop(120, allSwitches, l, false)
@@ -100,13 +100,13 @@ var restartCases = []violationCase{
 		s.changeTables(5250, list(reflector2), vmInRack2, fabric.NoRack)
 		s.setAddress(5500, holders, vmInRack2, 2)
 	}},
-	{"restarted reflectors answer a join late without a heavily impaired source", report.LateMoves, excuseImpairedHop, func(s *script, isBroken bool) {
+	{"restarted reflectors answer a join late without a heavily impaired source", report.LateMoves, exemptionImpairedHop, func(s *script, isBroken bool) {
 		s.joinWithImpairedSource(choose(isBroken, 0.05, 0.2), 9000, 9000)
 	}},
-	{"restarted reflectors answer a join over 5 s after the impairment of a source", report.LateMoves, excuseImpairedHop, func(s *script, isBroken bool) {
+	{"restarted reflectors answer a join over 5 s after the impairment of a source", report.LateMoves, exemptionImpairedHop, func(s *script, isBroken bool) {
 		s.joinWithImpairedSource(0.2, 3000, choose[milliseconds](isBroken, 9020, 8990))
 	}},
-	{"restarted reflectors with an impaired source answer a join after 10 s", report.LateMoves, excuseImpairedHop, func(s *script, isBroken bool) {
+	{"restarted reflectors with an impaired source answer a join after 10 s", report.LateMoves, exemptionImpairedHop, func(s *script, isBroken bool) {
 		s.joinWithImpairedSource(0.2, 20_000, choose[milliseconds](isBroken, 12_120, 12_090))
 	}},
 }

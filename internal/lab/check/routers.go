@@ -19,8 +19,8 @@ type routerCheck struct {
 	entries []entry
 	// sourceStates caches classifySource.
 	sourceStates map[recoverySource]sourceState
-	// needsBriefChainExcuse concerns the entry being checked.
-	needsBriefChainExcuse bool
+	// needsBriefChainExemption concerns the entry being checked.
+	needsBriefChainExemption bool
 }
 
 func (w *worker) checkRouter(r *router) {
@@ -99,7 +99,7 @@ func (c *routerCheck) listAffectedVMs(s *segment) []int32 {
 	}
 	affected := slices.Clip(s.mobileVMs)
 	for _, current := range periods[0].changes {
-		if len(c.vms[current.vm].stays) == 1 && (len(affected) == 0 || affected[len(affected)-1] != current.vm) {
+		if len(c.vms[current.vm].locationEpochs) == 1 && (len(affected) == 0 || affected[len(affected)-1] != current.vm) {
 			affected = append(affected, current.vm)
 		}
 	}

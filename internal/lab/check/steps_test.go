@@ -22,10 +22,10 @@ func (s *script) advertise(at milliseconds, target fabric.RouterID, vm int, rack
 	})
 }
 
-// newRoute returns a record whose version is that of the VM's last stay in rack by at.
+// newRoute returns a record whose version is that of the VM's last location epoch in rack by at.
 func (s *script) newRoute(at milliseconds, vm int, rack fabric.RackID, isWithdrawal bool) *fabric.Address {
-	route := &fabric.Address{Key: s.truth.VMs[vm].Key, Rack: rack, WithdrawnAt: choose[uint32](isWithdrawal, 1, 0)}
-	for _, event := range s.truth.Events {
+	route := &fabric.Address{Key: s.oracle.VMs[vm].Key, Rack: rack, WithdrawnAt: choose[uint32](isWithdrawal, 1, 0)}
+	for _, event := range s.oracle.Events {
 		if event.VM == vm && event.Rack == rack && event.At <= at.toDuration() {
 			route.Sequence = max(route.Sequence, fabric.Sequence(event.At))
 		}
@@ -46,7 +46,7 @@ func (s *script) detectIsolation(at milliseconds, target fabric.RouterID, peers 
 func (s *script) restartWithOldDisk(at milliseconds, target fabric.RouterID) {
 	s.restart(at, target, nil)
 	s.run.Faults[len(s.run.Faults)-1].Disk = "old"
-	for vm, source := range s.truth.VMs {
+	for vm, source := range s.oracle.VMs {
 		s.loadAddress(at+200, target, vm, source.Rack)
 	}
 }
@@ -54,7 +54,7 @@ func (s *script) restartWithOldDisk(at milliseconds, target fabric.RouterID) {
 // loadAddress logs that target has read a location from its disk.
 func (s *script) loadAddress(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID) {
 	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) {
-		n.Append(&history.Record{Time: now, Kind: history.KindLoad, Key: s.truth.VMs[vm].Key, Rack: rack})
+		n.Append(&history.Record{Time: now, Kind: history.KindLoad, Key: s.oracle.VMs[vm].Key, Rack: rack})
 	})
 }
 
@@ -76,13 +76,13 @@ func (s *script) restartWithLoss(at milliseconds, target fabric.RouterID, disk s
 }
 
 func (s *script) acknowledge(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID) {
-	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[vm].Key, rack) })
+	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.oracle.VMs[vm].Key, rack) })
 }
 
-// withdrawInterimStay moves managedVM to rack 2 at 1.1 s and back at 1.2 s, while the switches of rack 1 are cut off.
+// withdrawInterimLocationEpoch moves managedVM to rack 2 at 1.1 s and back at 1.2 s, while the switches of rack 1 are cut off.
 // senders withdraw it from rack 2 at withdrawnAt, and every holder removes it until the return is advertised.
-func (s *script) withdrawInterimStay(withdrawnAt milliseconds, senders ...fabric.RouterID) {
-	s.truth.AddressTimeout = 2 * time.Second
+func (s *script) withdrawInterimLocationEpoch(withdrawnAt milliseconds, senders ...fabric.RouterID) {
+	s.oracle.AddressTimeout = 2 * time.Second
 	s.isolate(1000, 4000, switch1, switch2)
 	s.moveVM(1100, managedVM, 2)
 	s.moveVM(1200, managedVM, 1)

@@ -98,7 +98,7 @@ func (t *table) appendEntries(entries []entry, index int32, v *vm) []entry {
 		}
 		current, isComplete := entry{start: period.start, period: period}, period.isInitial
 		if period.isInitial {
-			current.rack = v.stays[0].rack
+			current.rack = v.locationEpochs[0].rack
 		}
 		entries = append(entries, current)
 		changes := period.findChanges(index, v, buffer[:0])
@@ -133,7 +133,7 @@ func (period *importPeriod) findChanges(index int32, v *vm, buffer []change) []c
 		count++
 	}
 	if period.loaded.contains(v.position) {
-		return append(append(buffer, change{at: period.loadedAt, loggedAt: period.loadLoggedAt, vm: index, rack: v.stays[0].rack, isDeferred: true}), changes[:count]...)
+		return append(append(buffer, change{at: period.loadedAt, loggedAt: period.loadLoggedAt, vm: index, rack: v.locationEpochs[0].rack, isDeferred: true}), changes[:count]...)
 	}
 	return changes[:count]
 }
@@ -145,7 +145,7 @@ func (r *router) listLoggedEntries(index int32, v *vm) []entry {
 	for _, period := range r.getTable().imports[v.segment.index] {
 		process := r.incarnations[period.incarnation]
 		if period.isInitial {
-			entries = append(entries, entry{period: period, rack: v.stays[0].rack})
+			entries = append(entries, entry{period: period, rack: v.locationEpochs[0].rack})
 		} else {
 			entries = append(entries, entry{start: process.start, period: period})
 		}

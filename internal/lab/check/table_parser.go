@@ -54,7 +54,7 @@ func (c *checker) parseTable(r *router) *table {
 	return result
 }
 
-func (m *model) importsAll(r *router) bool { return r.isReflector || m.truth.IsImportAll }
+func (m *model) importsAll(r *router) bool { return r.isReflector || m.oracle.IsImportAll }
 
 // getEffectiveTime returns when a change made at now takes effect. A switch keeps forwarding after
 // it has lost its reflectors, while a reflector that is catching up again answers nobody.

@@ -19,11 +19,11 @@ type view struct {
 	failover, move timeline
 }
 
-// timelines holds views of the same faults. Only due, relaying and sampling apply excuse 6.
+// timelines holds views of the same faults. Only due, relaying and sampling apply exemption 6.
 type timelines struct {
 	// due decides the deadlines.
 	due *view
-	// dueWithCPU is due without CPU starvation, which excuses no wrong answer.
+	// dueWithCPU is due without CPU starvation, which exempts no wrong answer.
 	dueWithCPU *view
 	// relaying is due for withdrawals and for moves that need no join: a restarted reflector counts after relayDeadline.
 	relaying *view
@@ -34,9 +34,9 @@ type timelines struct {
 	physical *view
 	// lasting is what has worked for moveDeadline, with restarts taking only the time to connect.
 	lasting timeline
-	// getChains returns what the faults alone leave of the configured sessions, for excuse 1.
+	// getChains returns what the faults alone leave of the configured sessions, for exemption 1.
 	getChains func() timeline
-	// getWorkingLinks returns due.current without CPU starvation, for excuse 3.
+	// getWorkingLinks returns due.current without CPU starvation, for exemption 3.
 	getWorkingLinks func() timeline
 }
 
@@ -64,11 +64,11 @@ func (c *checker) buildTimelines(results *findings) {
 		lasting = append(lasting, entry)
 	}
 	for _, period := range c.run.Starvation {
-		starvation = append(starvation, condition{interval: interval{period.Start, period.End}, isExcuse: true})
+		starvation = append(starvation, condition{interval: interval{period.Start, period.End}, isExemption: true})
 	}
 	c.lasting = c.buildTimeline(append(lasting, c.listConnectionConditions()...), deadlineLimits)
 	c.getChains = sync.OnceValue(func() timeline {
-		return c.buildTimeline(faults, hopLimits{c.truth.RecoveryTimeout, physicalLimits.maxLoss})
+		return c.buildTimeline(faults, hopLimits{c.oracle.RecoveryTimeout, physicalLimits.maxLoss})
 	})
 
 	// A switch's time to catch up runs only while it has a reflector that must serve it.
@@ -78,8 +78,8 @@ func (c *checker) buildTimelines(results *findings) {
 	due = append(due, switchRestarts...)
 	c.due = c.buildView(due, deadlineLimits)
 	c.dueWithCPU, c.sampling = c.due, c.due
-	if unexcused := removeExcuses(due); len(unexcused) < len(due) {
-		c.dueWithCPU = c.buildView(unexcused, deadlineLimits)
+	if nonexempt := removeExemptions(due); len(nonexempt) < len(due) {
+		c.dueWithCPU = c.buildView(nonexempt, deadlineLimits)
 	}
 	c.relaying = c.due
 	if reflectorRestarts := c.listRestartConditions(c.reflectors, injected, relayDeadline, results); len(reflectorRestarts) > 0 {
@@ -91,9 +91,9 @@ func (c *checker) buildTimelines(results *findings) {
 	}
 	c.physical = c.sampling
 	if len(starvation) > 0 || slices.ContainsFunc(c.faults, func(f *fault) bool { return f.Action == history.ActionImpair }) {
-		c.physical = c.buildView(removeExcuses(served), physicalLimits)
+		c.physical = c.buildView(removeExemptions(served), physicalLimits)
 	}
-	c.getWorkingLinks = sync.OnceValue(func() timeline { return c.buildTimeline(removeExcuses(served), deadlineLimits) })
+	c.getWorkingLinks = sync.OnceValue(func() timeline { return c.buildTimeline(removeExemptions(served), deadlineLimits) })
 
 	certainTimeline := c.buildTimeline(certain, physicalLimits)
 	for _, current := range c.switches {
@@ -101,16 +101,16 @@ func (c *checker) buildTimelines(results *findings) {
 	}
 	// A VM is silent on a link whose round trip exceeds the address timeout.
 	getAttachments := sync.OnceValue(func() timeline {
-		return c.buildTimeline(faults, hopLimits{c.truth.AddressTimeout / 2, physicalLimits.maxLoss})
+		return c.buildTimeline(faults, hopLimits{c.oracle.AddressTimeout / 2, physicalLimits.maxLoss})
 	})
 	for index := range c.racks {
 		c.racks[index].getDetachments = sync.OnceValue(func() []interval { return listDetachments(getAttachments(), c.racks[index].links) })
 	}
 }
 
-// removeExcuses returns conditions without CPU starvation and impaired recoveries.
-func removeExcuses(conditions []condition) []condition {
-	return slices.DeleteFunc(slices.Clone(conditions), func(entry condition) bool { return entry.isExcuse })
+// removeExemptions returns conditions without CPU starvation and impaired recoveries.
+func removeExemptions(conditions []condition) []condition {
+	return slices.DeleteFunc(slices.Clone(conditions), func(entry condition) bool { return entry.isExemption })
 }
 
 // listDetachments returns the intervals in which none of links works. A link that works for less than
@@ -128,14 +128,14 @@ func listDetachments(networks timeline, links []*link) (detachments []interval) 
 	return detachments
 }
 
-// connectionAllowance is how long, besides its round trips, a session with a new process may take to open.
-const connectionAllowance = 200 * time.Millisecond
+// connectionGracePeriod is how long, besides its round trips, a session with a new process may take to open.
+const connectionGracePeriod = 200 * time.Millisecond
 
 // listConnectionConditions returns the start of each restart of a reflector, in which nobody can have reached it.
 func (c *checker) listConnectionConditions() (conditions []condition) {
 	for _, current := range c.reflectors {
 		for _, process := range current.incarnations[1:] {
-			connectedAt := min(process.start.Add(connectionAllowance+3*c.truth.SiteRTT), process.getServingStart(), process.end)
+			connectedAt := min(process.start.Add(connectionGracePeriod+3*c.oracle.SiteRTT), process.getServingStart(), process.end)
 			conditions = append(conditions, condition{interval: interval{process.start, connectedAt}, router: current, phase: flagUnsynchronized})
 		}
 	}
@@ -151,26 +151,26 @@ func extendConditions(conditions []condition, duration time.Duration) []conditio
 }
 
 // listRestartConditions returns the phases of each restart of routers, and reports each switch that
-// was not synchronized after allowance with a reflector.
-func (c *checker) listRestartConditions(routers []*router, faults []condition, allowance time.Duration, results *findings) (conditions []condition) {
+// was not synchronized after grace period with a reflector.
+func (c *checker) listRestartConditions(routers []*router, faults []condition, gracePeriod time.Duration, results *findings) (conditions []condition) {
 	getTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(faults, deadlineLimits) })
-	getPhysicalTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(removeExcuses(faults), physicalLimits) })
+	getPhysicalTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(removeExemptions(faults), physicalLimits) })
 	for _, current := range routers {
 		for _, process := range current.incarnations[1:] {
-			servingAt, deadline := process.getServingStart(), process.start.Add(allowance)
+			servingAt, deadline := process.getServingStart(), process.start.Add(gracePeriod)
 			if servingAt > deadline {
-				deadline = findRestartDeadline(getTimeline(), current, process.start, allowance)
+				deadline = findRestartDeadline(getTimeline(), current, process.start, gracePeriod)
 			}
 			switch waiting := (interval{process.start, min(servingAt, process.end, c.end)}); {
-			case current.isReflector || waiting.end.Sub(waiting.start) <= allowance:
+			case current.isReflector || waiting.end.Sub(waiting.start) <= gracePeriod:
 			case deadline < waiting.end:
 				results.addViolation(report.LateMoves, finding{at: deadline, router: current, vm: noVM},
 					"had no table %v after its restart", deadline.Sub(process.start))
-			case findRestartDeadline(getPhysicalTimeline(), current, process.start, allowance) < waiting.end:
-				results.addExemption(report.LateMoves, c.nameResourceExcuse(waiting))
+			case findRestartDeadline(getPhysicalTimeline(), current, process.start, gracePeriod) < waiting.end:
+				results.addExemption(report.LateMoves, c.nameResourceExemption(waiting))
 			}
 			synchronizedAt := min(servingAt, deadline, process.end)
-			caughtUpAt := min(max(synchronizedAt, process.start.Add(allowance)), process.end)
+			caughtUpAt := min(max(synchronizedAt, process.start.Add(gracePeriod)), process.end)
 			conditions = append(conditions,
 				condition{interval: interval{process.start, synchronizedAt}, router: current, phase: flagUnsynchronized | flagCatchingUp},
 				condition{interval: interval{process.start, caughtUpAt}, router: current, phase: flagCatchingUp})
@@ -179,7 +179,7 @@ func (c *checker) listRestartConditions(routers []*router, faults []condition, a
 	return conditions
 }
 
-// listImpairedRecoveries applies excuse 6 to the recoveries of reflectors. Excuse 1 lets them skip no source behind a heavily
+// listImpairedRecoveries applies exemption 6 to the recoveries of reflectors. Exemption 1 lets them skip no source behind a heavily
 // impaired hop, so joinDeadline counts from the end of that impairment. It ends by restartDeadline in any case.
 func (c *checker) listImpairedRecoveries() (conditions []condition) {
 	for _, reflector := range c.reflectors {
@@ -197,7 +197,7 @@ func (c *checker) listImpairedRecoveries() (conditions []condition) {
 					} else if f.impairsSource(reflector, window) {
 						deadline = max(deadline, f.possible.extend(joinDeadline).end)
 						span := interval{recovering.start, min(recovering.end, deadline)}
-						conditions = append(conditions, condition{interval: span, router: reflector, phase: flagUnsynchronized | flagCatchingUp, isExcuse: true})
+						conditions = append(conditions, condition{interval: span, router: reflector, phase: flagUnsynchronized | flagCatchingUp, isExemption: true})
 					}
 				}
 			}
@@ -246,10 +246,10 @@ func (f *fault) impairsSource(reflector *router, span interval) bool {
 	})
 }
 
-// findRestartDeadline returns when r has had a session for allowance, counting from start.
-func findRestartDeadline(networks timeline, r *router, start fabric.Instant, allowance time.Duration) fabric.Instant {
+// findRestartDeadline returns when r has had a session for grace period, counting from start.
+func findRestartDeadline(networks timeline, r *router, start fabric.Instant, gracePeriod time.Duration) fabric.Instant {
 	for _, span := range networks.listIntervals(func(state *network) bool { return state.hasSession(r) }) {
-		if deadline := max(span.start, start).Add(allowance); deadline < span.end {
+		if deadline := max(span.start, start).Add(gracePeriod); deadline < span.end {
 			return deadline
 		}
 	}

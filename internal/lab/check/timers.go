@@ -10,7 +10,7 @@ import (
 
 // selectTimedViolation returns the counter for a violation that a slow timer can cause: usual, or with scaled timers deadline.
 func (m *model) selectTimedViolation(usual, deadline report.Violation) report.Violation {
-	if m.truth.HasScaledTimers {
+	if m.oracle.HasScaledTimers {
 		return deadline
 	}
 	return usual
@@ -18,7 +18,7 @@ func (m *model) selectTimedViolation(usual, deadline report.Violation) report.Vi
 
 // getCommitDelay returns how long a change that a reflector has not acknowledged may take to reach a disk without a fault.
 func (m *model) getCommitDelay() time.Duration {
-	if m.truth.HasScaledTimers {
+	if m.oracle.HasScaledTimers {
 		return 365 * 24 * time.Hour
 	}
 	return time.Second

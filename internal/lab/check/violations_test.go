@@ -130,7 +130,7 @@ var moveCases = []violationCase{
 		s.setAddress(1010, exclude(holders, switch1), managedVM, 2)
 		s.setAddress(5100, list(switch1), managedVM, 2)
 	}},
-	{"small delay does not exempt", report.LateMoves, excuseImpairedHop, func(s *script, isBroken bool) {
+	{"small delay does not exempt", report.LateMoves, exemptionImpairedHop, func(s *script, isBroken bool) {
 		delay := choose(isBroken, 20*time.Millisecond, time.Second)
 		s.addFault(0, 5000, history.Fault{Action: history.ActionImpair, Nodes: list(switch1), Delay: delay})
 		s.moveVM(1000, managedVM, 2)
@@ -185,14 +185,14 @@ var moveCases = []violationCase{
 		s.setAddress(1020, list(switch1), managedVM, choose[fabric.RackID](isBroken, 1, 2))
 		s.setAddress(1021, list(switch1), managedVM, 2)
 	}},
-	{"unmanaged moves arrive in reverse order", report.StaleOverrides, excuseUnmanagedOrder, func(s *script, isBroken bool) {
+	{"unmanaged moves arrive in reverse order", report.StaleOverrides, exemptionUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 3)
 		s.moveVM(choose[milliseconds](isBroken, 1003, 1001), unmanagedVM, 2)
 		s.setAddress(1010, holders, unmanagedVM, 2)
 		s.setAddress(1020, list(switch1), unmanagedVM, 3)
 		s.setAddress(1030, list(switch1), unmanagedVM, 2)
 	}},
-	{"restarted switch loads an older location", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+	{"restarted switch loads an older location", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)
 		if !isBroken {
@@ -214,7 +214,7 @@ var tableCases = []violationCase{
 		s.setAddress(1000, list(reflector1), vmInRack2, choose(isBroken, fabric.NoRack, 2))
 		s.setAddress(1000.001, list(reflector1), vmInRack2, 2)
 	}},
-	{"restarted reflector serves without an address", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+	{"restarted reflector serves without an address", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
 		if !isBroken {
 			s.isolate(500, 2000, reflector1)
 		}
@@ -230,7 +230,7 @@ var tableCases = []violationCase{
 		s.joinSegment(1100, switch3, map[int]fabric.RackID{vmInRack2: choose[fabric.RackID](isBroken, 2, 1)})
 	}},
 	{"unattached rack times out early", report.LostAddresses, "", func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = 3 * time.Second
+		s.oracle.AddressTimeout = 3 * time.Second
 		for _, l := range []history.Link{rack2Link3, rack2Link4} {
 			s.failLink(1000, 6000, l)
 			s.setNextHop(1020, allSwitches, l, false)
@@ -247,7 +247,7 @@ var tableCases = []violationCase{
 	{"route from the isolation is advertised unchecked", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, switch3, switch4)
 		s.moveVM(2000, managedVM, 2)
-		key := s.truth.VMs[managedVM].Key
+		key := s.oracle.VMs[managedVM].Key
 		s.addStep(choose[milliseconds](isBroken, 2001, 4050), list(switch3), func(n *fakeNode, now fabric.Instant) { n.ObserveConfirmation(now, key, 2) })
 		s.advertise(4100, switch3, managedVM, 2, false)
 		s.setAddress(4110, holders, managedVM, 2)
@@ -269,8 +269,8 @@ var tableCases = []violationCase{
 		s.setAddress(-1500, list(switch1), vmInRack2, choose[fabric.RackID](isBroken, 3, 2))
 		s.setAddress(-500, list(switch1), vmInRack2, 2)
 	}},
-	{"deleted unmanaged VM never ages out", report.FinalMismatches, excuseAging, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = choose(isBroken, 21*time.Second, 23*time.Second)
+	{"deleted unmanaged VM never ages out", report.FinalMismatches, exemptionAging, func(s *script, isBroken bool) {
+		s.oracle.AddressTimeout = choose(isBroken, 21*time.Second, 23*time.Second)
 		s.moveVM(1000, unmanagedVM, fabric.NoRack)
 	}},
 	{"attachment stays unused", report.FinalMismatches, "", func(s *script, isBroken bool) {
@@ -280,7 +280,7 @@ var tableCases = []violationCase{
 
 func TestEachViolationFiresAlone(t *testing.T) {
 	untested := report.New().Violations
-	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases, excuseCases, attributionCases, restartCases, acceptanceCases, chainCases, expiryCases) {
+	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases, exemptionCases, attributionCases, restartCases, acceptanceCases, chainCases, expiryCases) {
 		delete(untested, current.violation)
 		t.Run(current.name, func(t *testing.T) {
 			clean, broken := newScript(), newScript()

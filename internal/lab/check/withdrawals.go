@@ -23,19 +23,19 @@ func (c *routerCheck) checkWithdrawal(current *failure) {
 	overdue.end = min(overdue.end, c.table.end)
 	isDue := func(state *network, _ fabric.Instant) bool { return current.reaches(state, c.router) }
 	stoppedAt, lateAt := current.fault.StartedAt, fabric.Never
-	// reason explains the last use beyond the deadline that is no violation, which ends at excusedUntil.
-	reason, excusedUntil := "", fabric.Instant(0)
+	// reason explains the last use beyond the deadline that is no violation, which ends at exemptUntil.
+	reason, exemptUntil := "", fabric.Instant(0)
 	for _, l := range current.links {
 		c.forwarding.visitUsage(l, interval{current.fault.StartedAt, overdue.end}, func(used interval) {
 			late := interval{max(used.start, overdue.start), min(used.end, overdue.end)}
 			if used.start < overdue.start {
 				stoppedAt = max(stoppedAt, late.end)
 			}
-			if lateAt = min(lateAt, c.relaying.failover.findFirst(late, isDue)); lateAt == fabric.Never && late.end > excusedUntil {
+			if lateAt = min(lateAt, c.relaying.failover.findFirst(late, isDue)); lateAt == fabric.Never && late.end > exemptUntil {
 				if explanation := c.explainDelay(late, func(networks *view, _ bool) bool {
 					return networks.failover.findFirst(late, isDue) != fabric.Never
 				}); explanation != "" {
-					reason, excusedUntil = explanation, late.end
+					reason, exemptUntil = explanation, late.end
 				}
 			}
 		})
@@ -49,7 +49,7 @@ func (c *routerCheck) checkWithdrawal(current *failure) {
 	case lateAt == fabric.Never && stoppedAt == overdue.end && overdue.end <= overdue.start:
 		c.exempted[exemptFailureUndone]++
 	case lateAt == fabric.Never && hasPhysicalPath(reason):
-		result.merge(outcome{excused: c.router, excusedDelay: excusedUntil.Sub(overdue.start) + failoverDeadline})
+		result.merge(outcome{exempt: c.router, exemptDelay: exemptUntil.Sub(overdue.start) + failoverDeadline})
 		c.addExemption(report.LateWithdrawals, reason)
 	case lateAt < stoppedAt, hasPath(c.sampling, overdue.start), stoppedAt < overdue.start && (hasPath(c.physical, overdue.start) || hasPath(c.physical, stoppedAt)):
 		result.merge(outcome{last: c.router, lastAt: stoppedAt})

@@ -38,8 +38,8 @@ type Configuration struct {
 	ImportsAll bool
 	// SendsStandbyRoutes sends each route to the standby feeds too.
 	SendsStandbyRoutes bool
-	// IncrementsSequence gives each stay the previous sequence number plus one, as the migration API does, and
-	// not the time. So only the revision of a new record is above the floor.
+	// IncrementsSequence gives each location epoch the previous sequence number plus one, as the migration API does, and
+	// not the time. So only the revision of a new record is above the watermark.
 	IncrementsSequence bool
 	// RequiresMesh makes a reflector that has lost its table wait for every other. The product's also stops
 	// waiting once it has flushed a serving one, which differs only with three reflectors.

@@ -160,7 +160,7 @@ func TestAfterSetup(t *testing.T) {
 			Sessions: twoInLine, Bounds: Bounds{Moves: 1, ReflectorCrashes: 2}, HasMinimalBounds: true, AreCreationsUnlogged: true,
 			Setup: []Step{{kind: stepMove, node: S2}, {kind: stepDelete}, {kind: stepPause, node: S1, peer: R1, argument: uint16(pacingLazy)}},
 		},
-		// While R2 is stopped, the floor of R1 rises as far as its verified time allows. R1 then restarts with the disk of that collection.
+		// While R2 is stopped, the watermark of R1 rises as far as its verified time allows. R1 then restarts with the disk of that collection.
 		"sweep-without-a-reflector": {
 			Sessions: twoInPart,
 			Setup: []Step{

@@ -30,15 +30,15 @@ type State struct {
 	disks         [S1]uint16
 	startCounts   [nodeCount]uint8
 	tick          uint8
-	vm            stay
+	vm            locationEpoch
 	// firstDeletion is kept only while Bounds.Repeats allows its repetition.
-	firstDeletion stay
+	firstDeletion locationEpoch
 	// isAnnouncing means that the rack repeats vm, because no switch has reported an acknowledgement.
 	isAnnouncing bool
 	// setupCount is the number of steps of Configuration.Setup that remain.
 	setupCount uint8
 	bounds     Bounds
-	truth      truth
+	oracle     oracle
 }
 
 func (s *State) isRunning(node nodeIndex) bool { return s.processes[node] != 0 }
@@ -53,12 +53,12 @@ type Fabric struct {
 	scratch []Step
 }
 
-// NewFabric starts the nodes, and runs the fixed schedule until the VM's first stay is acknowledged.
+// NewFabric starts the nodes, and runs the fixed schedule until the VM's first location epoch is acknowledged.
 func NewFabric(configuration Configuration) (*Fabric, error) {
 	f := &Fabric{Configuration: configuration}
 	f.derivePeers()
 	f.cache = newProcessCache(&f.Configuration)
-	s := State{vm: stay{version: 2, host: S1}, isAnnouncing: true}
+	s := State{vm: locationEpoch{version: 2, host: S1}, isAnnouncing: true}
 	var path []Step
 	for steps := f.AppendSteps(nil, &s); len(steps) > 0; steps = f.AppendSteps(nil, &s) {
 		if len(path) == 0 {
@@ -116,7 +116,7 @@ func (f *Fabric) ApplyStep(s *State, step Step) error {
 func (f *Fabric) applyProgress(s *State, step Step) {
 	switch node, peer := step.node, step.peer; step.kind {
 	case stepAnnounce:
-		f.applyInput(s, node, input{kind: inputAnnounce, stay: s.vm})
+		f.applyInput(s, node, input{kind: inputAnnounce, locationEpoch: s.vm})
 	case stepDeliver:
 		f.deliverMessages(s, node, peer, len(f.getBatch(s, node, peer)))
 	case stepClose:
@@ -150,20 +150,20 @@ func (f *Fabric) applyEvent(s *State, step Step) {
 			f.deliverMessages(s, node, peer, int(step.argument))
 		}
 	case stepSkip:
-		f.applyInput(s, node, input{kind: inputSilence, peer: peer, isSilent: true})
+		f.applyInput(s, node, input{kind: inputIdleTime, peer: peer, isSilent: true})
 	case stepTimeout:
 		f.skipAllSources(s)
 	case stepAbort:
 		s.connected &^= s.cut
 	case stepMove:
-		s.vm, s.isAnnouncing = stay{version: s.vm.version&^1 + 2, host: node, tick: s.tick, hasRevision: f.IncrementsSequence}, true
+		s.vm, s.isAnnouncing = locationEpoch{version: s.vm.version&^1 + 2, host: node, tick: s.tick, hasRevision: f.IncrementsSequence}, true
 	case stepDelete:
 		s.vm.version, s.isAnnouncing = s.vm.version+1, true
-		if s.truth.deleted = s.vm.version; s.bounds.Repeats > 0 && s.firstDeletion.version == 0 {
+		if s.oracle.deleted = s.vm.version; s.bounds.Repeats > 0 && s.firstDeletion.version == 0 {
 			s.firstDeletion = s.vm
 		}
 	case stepRepeat:
-		f.applyInput(s, node, input{kind: inputAnnounce, stay: s.firstDeletion})
+		f.applyInput(s, node, input{kind: inputAnnounce, locationEpoch: s.firstDeletion})
 	case stepJoin:
 		f.applyInput(s, node, input{kind: inputJoin})
 	case stepLeave:
@@ -242,7 +242,7 @@ func (f *Fabric) skipAllSources(s *State) {
 	for _, node := range f.nodes {
 		for _, peer := range f.peers[node] {
 			if f.canSkip(s, node, peer) {
-				f.applyInput(s, node, input{kind: inputSilence, peer: peer, isSilent: true})
+				f.applyInput(s, node, input{kind: inputIdleTime, peer: peer, isSilent: true})
 			}
 		}
 	}
@@ -252,7 +252,7 @@ func (f *Fabric) skipAllSources(s *State) {
 func (f *Fabric) restoreContact(s *State, node, peer nodeIndex) {
 	for _, pair := range [...][2]nodeIndex{{node, peer}, {peer, node}} {
 		if f.getView(s, pair[0]).sessions[pair[1]].isSilent && s.isRunning(pair[1]) && !s.cut.contains(node, peer) {
-			f.applyInput(s, pair[0], input{kind: inputSilence, peer: pair[1]})
+			f.applyInput(s, pair[0], input{kind: inputIdleTime, peer: pair[1]})
 		}
 	}
 }
@@ -283,9 +283,9 @@ func (f *Fabric) crashNode(s *State, node nodeIndex, diskID uint16) {
 	for _, peer := range f.peers[node] {
 		s.connected &^= getPairBits(node, peer)
 	}
-	if f.getLatestCopy(s, 0) < s.truth.collected {
-		// No node knows of the collection any more, so a later floor does not stand for it.
-		s.truth.collected, s.truth.collectedAt = 0, 0
+	if f.getLatestCopy(s, 0) < s.oracle.collected {
+		// No node knows of the collection any more, so a later watermark does not stand for it.
+		s.oracle.collected, s.oracle.collectedAt = 0, 0
 	}
 }
 

@@ -16,8 +16,8 @@ const (
 	// maxRouteAge stands for the tombstone retention.
 	maxRouteAge      = time.Second
 	leaseBFDInterval = 50 * time.Millisecond
-	// leaseSilence is the time without a packet that interrupts a session.
-	leaseSilence = 350 * time.Millisecond
+	// leaseIdleTime is the time without a packet that interrupts a session.
+	leaseIdleTime = 350 * time.Millisecond
 	// leaseStart is shortly before a peering.Stamp wraps.
 	leaseStart       = fabric.Instant(1<<32*time.Millisecond - promisedLease)
 	maxDatagramCount = 4
@@ -49,22 +49,22 @@ type leaseEnd struct {
 	sent      [maxDatagramCount]leaseDatagram
 	sentCount uint8
 	// latest has the highest ground truth of the packets received.
-	latest leaseTruth
-	// receivedAt is the arrival of the last packet, and silenceEndedAt that of the last one after leaseSilence without any.
-	receivedAt, silenceEndedAt fabric.Instant
+	latest leaseOracle
+	// receivedAt is the arrival of the last packet, and idleEndedAt that of the last one after leaseIdleTime without any.
+	receivedAt, idleEndedAt fabric.Instant
 }
 
-// hasSilenceSince reports whether the end has had no packet for leaseSilence at some time after since.
-func (end *leaseEnd) hasSilenceSince(now, since fabric.Instant) bool {
-	return end.silenceEndedAt > since || end.receivedAt != 0 && now.Sub(end.receivedAt) >= leaseSilence
+// hasIdleTimeSince reports whether the end has had no packet for leaseIdleTime at some time after since.
+func (end *leaseEnd) hasIdleTimeSince(now, since fabric.Instant) bool {
+	return end.idleEndedAt > since || end.receivedAt != 0 && now.Sub(end.receivedAt) >= leaseIdleTime
 }
 
-// leaseTruth is the sending of a packet of the switch that the reflector has received, and that reception.
-type leaseTruth struct{ sentAt, heardAt fabric.Instant }
+// leaseOracle is the sending of a packet of the switch that the reflector has received, and that reception.
+type leaseOracle struct{ sentAt, heardAt fabric.Instant }
 
 type leaseDatagram struct {
 	fields peering.LeaseFields
-	truth  leaseTruth
+	oracle leaseOracle
 }
 
 type leasedRoute struct {
@@ -141,9 +141,9 @@ func (l Lease) ApplyStep(s *LeaseState, step LeaseStep) error {
 	case leaseUpdateOnline:
 		s.updateOnline()
 	case leaseSwitchSends:
-		s.switchEnd.sendDatagram(now, leaseTruth{sentAt: now})
+		s.switchEnd.sendDatagram(now, leaseOracle{sentAt: now})
 	case leaseReflectorSends:
-		s.reflectorEnd.sendDatagram(s.heardAt, leaseTruth{s.reflectorEnd.latest.sentAt, s.heardAt})
+		s.reflectorEnd.sendDatagram(s.heardAt, leaseOracle{s.reflectorEnd.latest.sentAt, s.heardAt})
 	case leaseSwitchReceives:
 		s.updateOnline()
 		s.switchEnd.receiveDatagram(now, &s.reflectorEnd.sent[step.index])
@@ -166,18 +166,18 @@ func (l Lease) ApplyStep(s *LeaseState, step LeaseStep) error {
 	return nil
 }
 
-func (end *leaseEnd) sendDatagram(stampedAt fabric.Instant, truth leaseTruth) {
-	end.sent[end.sentCount] = leaseDatagram{end.lease.GetFields(stampedAt), truth}
+func (end *leaseEnd) sendDatagram(stampedAt fabric.Instant, oracle leaseOracle) {
+	end.sent[end.sentCount] = leaseDatagram{end.lease.GetFields(stampedAt), oracle}
 	end.sentCount++
 }
 
 func (end *leaseEnd) receiveDatagram(now fabric.Instant, datagram *leaseDatagram) {
 	end.lease.ReceiveFields(now, datagram.fields)
-	if end.hasSilenceSince(now, now) {
-		end.silenceEndedAt = now
+	if end.hasIdleTimeSince(now, now) {
+		end.idleEndedAt = now
 	}
 	end.receivedAt = now
-	end.latest = leaseTruth{max(end.latest.sentAt, datagram.truth.sentAt), max(end.latest.heardAt, datagram.truth.heardAt)}
+	end.latest = leaseOracle{max(end.latest.sentAt, datagram.oracle.sentAt), max(end.latest.heardAt, datagram.oracle.heardAt)}
 }
 
 func (s *LeaseState) isCutOff() bool {
@@ -210,7 +210,7 @@ func (s *LeaseState) readStream() error {
 		return fmt.Errorf("the reflector accepts a route that has been in the stream for %v", now.Sub(route.sentAt))
 	case isValid && route.endedAt != 0 && now.Sub(route.endedAt) >= promisedLease:
 		return fmt.Errorf("isolated advertisement: the reflector accepts a route %v after the end of its epoch", now.Sub(route.endedAt))
-	case !isValid && now.Sub(route.heardAt) < promisedLease && route.endedAt == 0 && !s.reflectorEnd.hasSilenceSince(now, route.heardAt):
+	case !isValid && now.Sub(route.heardAt) < promisedLease && route.endedAt == 0 && !s.reflectorEnd.hasIdleTimeSince(now, route.heardAt):
 		return fmt.Errorf("the reflector refuses a route whose token is %v old", now.Sub(route.heardAt))
 	}
 	return nil

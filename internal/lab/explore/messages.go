@@ -24,13 +24,13 @@ func getFabricTime(tick uint8) fabric.Timestamp {
 	return startTime.Add(time.Duration(tick) * tickDuration)
 }
 
-// version is 2n for the VM's stay number n, 2n+1 for the deletion of that stay, and zero for no record.
+// version is 2n for the VM's location epoch number n, 2n+1 for the deletion of that location epoch, and zero for no record.
 type version uint8
 
 func (v version) isLive() bool { return v != 0 && v%2 == 0 }
 
-// stay is the ground truth of the VM.
-type stay struct {
+// locationEpoch is the ground truth of the VM.
+type locationEpoch struct {
 	version version
 	// host is the switch of its rack, and tick the time in its sequence number.
 	host nodeIndex
@@ -39,7 +39,7 @@ type stay struct {
 	hasRevision bool
 }
 
-func (s stay) buildRecord() fabric.Address {
+func (s locationEpoch) buildRecord() fabric.Address {
 	record := fabric.Address{Key: addressKey, Sequence: fabric.Sequence(getFabricTime(s.tick)) + fabric.Sequence(s.version/2), Rack: s.host.getRack()}
 	if s.hasRevision {
 		record.Sequence, record.Revision = fabric.Sequence(startTime)+fabric.Sequence(s.version/2), fabric.Timestamp(record.Sequence)

@@ -39,7 +39,7 @@ const (
 	inputReceive
 	inputSuspend
 	inputResume
-	inputSilence
+	inputIdleTime
 	inputPace
 	inputPeerStart
 	inputAnnounce
@@ -51,11 +51,11 @@ const (
 type input struct {
 	kind inputKind
 	peer nodeIndex
-	// tick and startCount belong to inputStart, isSilent to inputSilence, and so on.
+	// tick and startCount belong to inputStart, isSilent to inputIdleTime, and so on.
 	tick, startCount uint8
 	isSilent         bool
 	pacing           pacing
-	stay             stay
+	locationEpoch    locationEpoch
 	// id is the batch of inputReceive, or the disk of inputStart.
 	id uint32
 }
@@ -90,7 +90,7 @@ type disk struct {
 // view is what the scheduler and the oracle may know of a process.
 type view struct {
 	sessions [nodeCount]sessionState
-	// Of a switch's retention only Horizon is set. stored is a reflector's disk, which keeps the records that are suspects.
+	// Of a switch's retention only Horizon is set. stored is a reflector's disk, which keeps the records that are unverified records.
 	table, stored disk
 	// hasTable means that a reflector has recovered, or that a switch has a complete import.
 	hasTable bool
@@ -178,7 +178,7 @@ func (p *process) handleInput(in input) {
 	case inputResume:
 		session.hasRequestedResumption = true
 		p.send(in.peer, &wire.Signal{Kind: wire.ResumeRequest})
-	case inputSilence:
+	case inputIdleTime:
 		session.isSilent = in.isSilent
 	case inputPace:
 		session.pacing = in.pacing

@@ -9,7 +9,7 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/replication/durability"
-	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/recovery"
 	"bilvane.example/evpn/internal/replication/replica"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -165,7 +165,7 @@ func (h *reflectorHost) advance() (hasWork bool) {
 	peers := h.cache.configuration.peers[h.self]
 	mayRecover := h.server.Tracker.HasRecovered() || slices.ContainsFunc(h.sessions[:], func(s sessionState) bool { return s.isWorking() })
 	for _, peer := range peers {
-		h.peers[peer].SetAbsence(h.now, readiness.Absence{IsSilent: mayRecover && h.sessions[peer].isSilent})
+		h.peers[peer].SetAbsence(h.now, recovery.Absence{IsSilent: mayRecover && h.sessions[peer].isSilent})
 	}
 	h.requiresMesh = (h.requiresMesh || h.cache.configuration.RequiresMesh && h.server.HasLostRecords()) && !h.server.Tracker.HasRecovered()
 	h.server.Tracker.RequireMesh(h.requiresMesh)
@@ -177,8 +177,8 @@ func (h *reflectorHost) advance() (hasWork bool) {
 		h.flushPeer(peer)
 	}
 	current := h.getTable()
-	if h.server.HasSuspects() && !h.server.IsWhole() {
-		// A restart must find the suspects on the disk again.
+	if h.server.HasUnverifiedRecords() && !h.server.IsWhole() {
+		// A restart must find the unverified records on the disk again.
 		return hasWork
 	}
 	hasWork, h.stored = hasWork || current != h.stored, current
@@ -191,8 +191,8 @@ func (h *reflectorHost) advance() (hasWork bool) {
 func (h *reflectorHost) getTable() disk {
 	record, _ := h.server.GetAddress(addressKey)
 	retention, unread := h.server.GetRetention(), &h.unread
-	isBehind := retention.Horizon > max(unread.retention.VerifiedAt, unread.retention.Horizon)
-	isDiscarded := isBehind && !unread.record.IsWithdrawn() && unread.record.GetClaimTime() < retention.Horizon
+	isBehind := retention.Watermark > max(unread.retention.VerifiedAt, unread.retention.Watermark)
+	isDiscarded := isBehind && !unread.record.IsWithdrawn() && unread.record.GetClaimTime() < retention.Watermark
 	if !isDiscarded && unread.record.Supersedes(&record) {
 		record = unread.record
 	}
@@ -218,11 +218,11 @@ func (h *reflectorHost) flushPeer(peer nodeIndex) {
 func (h *reflectorHost) fillView(v *view) {
 	awaited, _ := h.server.Tracker.ListUncovered()
 	v.table, v.hasTable = h.getTable(), h.server.IsWhole()
-	if v.stored = v.table; h.server.HasSuspects() && !v.hasTable {
+	if v.stored = v.table; h.server.HasUnverifiedRecords() && !v.hasTable {
 		v.stored = h.stored
 	}
 	v.requiresMesh = h.requiresMesh && !v.hasTable
-	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive || h.server.IsRestoring() || h.server.HasSuspects() && h.server.Tracker.HasFlushedSources()
+	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive || h.server.IsRestoring() || h.server.HasUnverifiedRecords() && h.server.Tracker.HasFlushedSources()
 }
 
 // reflectorSession implements replica.Session and durability.Session.

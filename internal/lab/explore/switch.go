@@ -5,7 +5,7 @@ import (
 
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/recovery"
 	"bilvane.example/evpn/internal/replication/replica"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -19,10 +19,10 @@ type switchHost struct {
 	imported *replica.Import
 	// isInstalled means that imported is complete, isComplete that the client is, and hasTable that it has been.
 	isInstalled, isComplete, hasTable bool
-	// floor is the highest that any reflector has stated.
-	floor fabric.Timestamp
+	// watermark is the highest that any reflector has stated.
+	watermark fabric.Timestamp
 	// route is the unacknowledged advertisement, if its version is not zero. sentTo has its receivers.
-	route  stay
+	route  locationEpoch
 	sentTo [nodeCount]routeState
 }
 
@@ -76,7 +76,7 @@ func (h *switchHost) MergeAddress(_ fabric.Instant, imported *replica.Import, re
 		h.recordLocation()
 	}
 	if isApplied && getVersion(record) > h.route.version {
-		h.setRoute(stay{})
+		h.setRoute(locationEpoch{})
 	}
 	return isApplied
 }
@@ -121,27 +121,29 @@ func (h *switchHost) setSuspended(peer nodeIndex, isSuspended bool) {
 func (h *switchHost) handleInput(in input) {
 	switch in.kind {
 	case inputTick:
-		h.setRoute(stay{})
+		h.setRoute(locationEpoch{})
 	case inputLeave:
 		if h.client.Leave(h.imported) {
 			h.imported, h.isInstalled = nil, false
 		}
 	case inputAnnounce:
 		h.JoinSegment(h.now, addressKey.VNI)
-		h.setRoute(in.stay)
+		h.setRoute(in.locationEpoch)
 	default:
 		h.JoinSegment(h.now, addressKey.VNI)
 	}
 }
 
-func (h *switchHost) setRoute(route stay) { h.route, h.sentTo = route, [nodeCount]routeState{} }
+func (h *switchHost) setRoute(route locationEpoch) {
+	h.route, h.sentTo = route, [nodeCount]routeState{}
+}
 
 func (h *switchHost) handleMessage(peer nodeIndex, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Introduction:
-		h.floor = max(h.floor, message.Floor)
+		h.watermark = max(h.watermark, message.Watermark)
 	case *wire.Progress:
-		h.floor = max(h.floor, message.Floor)
+		h.watermark = max(h.watermark, message.Watermark)
 	case *wire.RackSegments:
 		h.JoinSegment(h.now, addressKey.VNI)
 	case *wire.BarrierAck:
@@ -149,7 +151,7 @@ func (h *switchHost) handleMessage(peer nodeIndex, message wire.Message) error {
 			h.sentTo[peer] = routeUnsent
 		} else if version(message.ID) == h.route.version {
 			h.effects.acknowledged = h.route.version
-			h.setRoute(stay{})
+			h.setRoute(locationEpoch{})
 		}
 	}
 	_, err := h.feeds[peer].HandleMessage(h.now, message)
@@ -175,7 +177,7 @@ func (h *switchHost) advance() (hasWork bool) {
 	active, hasFeed := h.selectFeed()
 	if !hasFeed {
 		// The lease epoch ends.
-		h.setRoute(stay{})
+		h.setRoute(locationEpoch{})
 	}
 	for _, peer := range peers {
 		rank := replica.Standby
@@ -183,7 +185,7 @@ func (h *switchHost) advance() (hasWork bool) {
 			rank = replica.Active
 		}
 		h.feeds[peer].SetRank(rank)
-		h.feeds[peer].SetAbsence(readiness.Absence{IsSilent: h.sessions[peer].isSilent})
+		h.feeds[peer].SetAbsence(recovery.Absence{IsSilent: h.sessions[peer].isSilent})
 	}
 	if h.client.Advance(h.now); h.client.HasTombstonesDue() {
 		h.client.CollectTombstones()
@@ -224,7 +226,7 @@ func (h *switchHost) flushFeed(peer nodeIndex, isActive bool) {
 
 func (h *switchHost) fillView(v *view) {
 	_, hasFeed := h.selectFeed()
-	v.table.record, v.table.retention.Horizon = h.getRecord(), h.floor
+	v.table.record, v.table.retention.Watermark = h.getRecord(), h.watermark
 	v.hasTable, v.isImporting, v.isOnline, v.route = h.isInstalled, h.imported != nil, h.hasTable && hasFeed, h.route.version
 	v.isComplete = h.isComplete
 	for _, peer := range h.cache.configuration.peers[h.self] {

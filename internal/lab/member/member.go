@@ -13,23 +13,23 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/daemon"
-	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/control"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 )
 
 // member implements daemon.Lab.
 type member struct {
 	self       daemon.Node
-	subscriber *conditions.Subscriber
-	emulator   *conditions.Emulator
+	subscriber *faults.Subscriber
+	emulator   *faults.Emulator
 	recorder   *history.Recorder
 }
 
 // Join implements daemon.Runner.JoinLab.
 func Join(self daemon.Node, environment *node.Environment) (daemon.Lab, error) {
 	lab, routerID := self.Settings.Lab, self.RouterID
-	subscriber, err := conditions.Subscribe(lab.Directory, self.Settings.Listen)
+	subscriber, err := faults.Subscribe(lab.Directory, self.Settings.Listen)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func Join(self daemon.Node, environment *node.Environment) (daemon.Lab, error) {
 	if err != nil {
 		return nil, errors.Join(err, subscriber.Close())
 	}
-	emulator := conditions.NewEmulator(conditions.Options{
+	emulator := faults.NewEmulator(faults.Options{
 		Directory: subscriber.GetDirectory(), Source: subscriber, Self: self.Settings.Listen,
 		Network: environment.Network, Seed: environment.Seed, Logger: environment.Logger, HasHostClock: true,
 	})
@@ -66,9 +66,9 @@ func (m *member) BeforeSync() error {
 }
 
 func (m *member) WrapMachine(machine node.Machine, inputs daemon.LocalInputs) node.Machine {
-	callbacks := conditions.Callbacks{SetDrained: inputs.SetDrained}
+	callbacks := faults.Callbacks{SetDrained: inputs.SetDrained}
 	if inputs.SetCarrier != nil {
-		callbacks.SetCarrier = func(now fabric.Instant, link conditions.Link, isUp bool) {
+		callbacks.SetCarrier = func(now fabric.Instant, link faults.Link, isUp bool) {
 			inputs.SetCarrier(now, link.Rack, link.Switch, isUp)
 		}
 	}

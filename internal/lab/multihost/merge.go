@@ -56,8 +56,8 @@ func Check(records []*Record, externalFaultsPath string) (*report.Report, error)
 			return nil, err
 		}
 	}
-	input := &check.Input{Truth: check.NewTruth(m.schedule), Run: &m.run, Missing: m.listMissing()}
-	input.Truth.SiteRTT += time.Duration(hosts.RoundTrip.Max * float64(time.Millisecond))
+	input := &check.Input{Oracle: check.NewOracle(m.schedule), Run: &m.run, Missing: m.listMissing()}
+	input.Oracle.SiteRTT += time.Duration(hosts.RoundTrip.Max * float64(time.Millisecond))
 	if input.Logs, err = m.decodeLogs(); err != nil {
 		return nil, err
 	}

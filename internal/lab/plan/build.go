@@ -38,13 +38,13 @@ func Build(layout *topology.Topology) *Plan {
 	resolver := NewResolver(layout, newRandom(source, faultStream))
 	plan.addFaults(resolver)
 	plan.addSteps()
-	prober := newProber(plan, resolver)
-	prober.addFaultFlows()
-	changed := plan.addEvents(resolver, prober.pinned)
+	neighborCache := newProber(plan, resolver)
+	neighborCache.addFaultFlows()
+	changed := plan.addEvents(resolver, neighborCache.pinned)
 	plan.markPreparedMoves()
-	prober.addFinalFlows(changed)
-	prober.addMoveFlows(changed)
-	prober.addRestartFlows(changed)
+	neighborCache.addFinalFlows(changed)
+	neighborCache.addMoveFlows(changed)
+	neighborCache.addRestartFlows(changed)
 	return plan
 }
 

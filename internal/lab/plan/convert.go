@@ -4,34 +4,34 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
 )
 
 // NewDirectory describes layout to the nodes' fault hooks.
-func NewDirectory(layout *topology.Topology) *conditions.Directory {
-	nodes := make([]conditions.Node, len(layout.Nodes))
+func NewDirectory(layout *topology.Topology) *faults.Directory {
+	nodes := make([]faults.Node, len(layout.Nodes))
 	for index, node := range layout.Nodes {
-		nodes[index] = conditions.Node{Endpoint: node.Endpoint, Role: conditions.Role(node.Role), Site: node.Site, RouterID: node.RouterID}
+		nodes[index] = faults.Node{Endpoint: node.Endpoint, Role: faults.Role(node.Role), Site: node.Site, RouterID: node.RouterID}
 		if node.Role == scenario.RoleRack {
 			nodes[index].Racks = node.Racks
 		}
 	}
-	return conditions.NewDirectory(nodes, layout.Scenario.Topology.SiteRTT)
+	return faults.NewDirectory(nodes, layout.Scenario.Topology.SiteRTT)
 }
 
 // ConvertToCondition returns fault as the nodes' fault hooks apply it. It reports false for kill
 // and pause, which are signals, and for evacuate, which is in Plan.Events.
-func (fault *Fault) ConvertToCondition(layout *topology.Topology) (conditions.Fault, bool) {
+func (fault *Fault) ConvertToCondition(layout *topology.Topology) (faults.Fault, bool) {
 	if fault.Action == scenario.ActionKill || fault.Action == scenario.ActionPause || fault.Action == scenario.ActionEvacuate {
-		return conditions.Fault{}, false
+		return faults.Fault{}, false
 	}
-	condition := conditions.Fault{
-		Kind: conditions.Kind(fault.Action), Nodes: listRouterIDs(layout, fault.Nodes), From: listRouterIDs(layout, fault.FromNodes),
-		Direction: conditions.Direction(fault.Direction), Plane: conditions.Plane(fault.Plane), IsOneWay: fault.IsOneWay,
-		Impairment: conditions.Impairment{Delay: fault.Delay, Jitter: fault.Jitter, Loss: fault.Loss, Reorder: fault.Reorder},
+	condition := faults.Fault{
+		Kind: faults.Kind(fault.Action), Nodes: listRouterIDs(layout, fault.Nodes), From: listRouterIDs(layout, fault.FromNodes),
+		Direction: faults.Direction(fault.Direction), Plane: faults.Plane(fault.Plane), IsOneWay: fault.IsOneWay,
+		Impairment: faults.Impairment{Delay: fault.Delay, Jitter: fault.Jitter, Loss: fault.Loss, Reorder: fault.Reorder},
 		Offset:     fault.Offset,
 	}
 	if len(condition.From) > 0 && !slices.Contains(condition.Nodes, condition.From[0]) &&
@@ -44,7 +44,7 @@ func (fault *Fault) ConvertToCondition(layout *topology.Topology) (conditions.Fa
 		return condition, true
 	}
 	for _, link := range fault.Links {
-		condition.Links = append(condition.Links, conditions.Link{Rack: link.Rack, Switch: layout.Nodes[link.Switch].RouterID})
+		condition.Links = append(condition.Links, faults.Link{Rack: link.Rack, Switch: layout.Nodes[link.Switch].RouterID})
 	}
 	return condition, true
 }

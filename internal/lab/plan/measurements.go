@@ -29,7 +29,7 @@ type RestartFlow struct {
 
 // addMoveFlows samples moves of VMs that have no other event during their flow. Each flow comes from a third
 // rack, from a VM that is not in changed.
-func (probes *prober) addMoveFlows(changed map[topology.VMID]fabric.RackID) {
+func (probes *neighborCache) addMoveFlows(changed map[topology.VMID]fabric.RackID) {
 	plan := probes.plan
 	skippedCount, earliest := movesPerSample, moveFlowLead
 	lastEventAt := map[topology.VMID]time.Duration{}
@@ -57,7 +57,7 @@ func hasEvent(events []Event, vm topology.VMID, end time.Duration) bool {
 	return index >= 0 && events[index].At < end
 }
 
-func (probes *prober) findThirdRackVM(move Event, changed map[topology.VMID]fabric.RackID) (topology.VMID, bool) {
+func (probes *neighborCache) findThirdRackVM(move Event, changed map[topology.VMID]fabric.RackID) (topology.VMID, bool) {
 	layout := probes.plan.Topology
 	segment := layout.GetSegment(layout.VMs[move.VM].VNI)
 	for range maxDraws {
@@ -70,7 +70,7 @@ func (probes *prober) findThirdRackVM(move Event, changed map[topology.VMID]fabr
 }
 
 // addRestartFlows adds one flow into and one out of a rack of each restarted switch, between VMs that are not in changed.
-func (probes *prober) addRestartFlows(changed map[topology.VMID]fabric.RackID) {
+func (probes *neighborCache) addRestartFlows(changed map[topology.VMID]fabric.RackID) {
 	plan := probes.plan
 	isUnchanged := func(id topology.VMID) bool {
 		_, isChanged := changed[id]
@@ -89,7 +89,7 @@ func (probes *prober) addRestartFlows(changed map[topology.VMID]fabric.RackID) {
 
 // addSwitchFlows uses the first rack of the switch id that has a peer in a rack of other switches. Within one switch,
 // a packet takes no hashed next hop.
-func (probes *prober) addSwitchFlows(fault *Fault, id topology.NodeID, isUsable func(topology.VMID) bool) {
+func (probes *neighborCache) addSwitchFlows(fault *Fault, id topology.NodeID, isUsable func(topology.VMID) bool) {
 	layout := probes.plan.Topology
 	for _, rackID := range layout.Nodes[id].Racks {
 		rack := layout.GetRack(rackID)

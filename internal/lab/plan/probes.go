@@ -47,7 +47,7 @@ type window struct {
 }
 
 // prober chooses the probe flows.
-type prober struct {
+type neighborCache struct {
 	plan     *Plan
 	resolver *Resolver
 	random   *rand.Rand
@@ -57,8 +57,8 @@ type prober struct {
 	lastFlowID  FlowID
 }
 
-func newProber(plan *Plan, resolver *Resolver) *prober {
-	probes := &prober{
+func newProber(plan *Plan, resolver *Resolver) *neighborCache {
+	probes := &neighborCache{
 		plan: plan, resolver: resolver, random: newRandom(plan.Topology.Scenario, probeStream),
 		pinned: map[topology.VMID]bool{}, evacuatedAt: map[fabric.RackID]time.Duration{},
 	}
@@ -72,7 +72,7 @@ func newProber(plan *Plan, resolver *Resolver) *prober {
 	return probes
 }
 
-func (probes *prober) listWindows() []window {
+func (probes *neighborCache) listWindows() []window {
 	var windows []window
 	for index := range probes.plan.Faults {
 		fault := &probes.plan.Faults[index]
@@ -92,7 +92,7 @@ func (probes *prober) listWindows() []window {
 	return windows
 }
 
-func (probes *prober) addFaultFlows() {
+func (probes *neighborCache) addFaultFlows() {
 	windows := probes.listWindows()
 	budget := min(max(len(probes.plan.Topology.Switches)/switchesPerFlow, minFlowBudget), maxFlowBudget)
 	var active []Fault
@@ -129,7 +129,7 @@ func measureOverlap(open, later []window, end time.Duration, limit int) int {
 }
 
 // listAffectedLinks returns the links that fault touches: for a reflector, those of its first clients.
-func (probes *prober) listAffectedLinks(fault *Fault) []topology.Link {
+func (probes *neighborCache) listAffectedLinks(fault *Fault) []topology.Link {
 	layout := probes.plan.Topology
 	if len(fault.Links) > 0 {
 		return slices.Clone(fault.Links)
@@ -148,7 +148,7 @@ func (probes *prober) listAffectedLinks(fault *Fault) []topology.Link {
 }
 
 // addWindowFlows probes a sample of the affected links with at most flowCount unicast flows.
-func (probes *prober) addWindowFlows(current window, active []Fault, flowCount int) {
+func (probes *neighborCache) addWindowFlows(current window, active []Fault, flowCount int) {
 	layout := probes.plan.Topology
 	links := probes.listAffectedLinks(&probes.plan.Faults[current.fault])
 	probes.random.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
@@ -187,7 +187,7 @@ func (probes *prober) addWindowFlows(current window, active []Fault, flowCount i
 // addUnicastFlows adds at most maxPairs flows into link's rack and as many out of it, alternately
 // with another site and with its own. The first two pairs use link, and one more uses each other link
 // of the rack. It returns the number of flows.
-func (probes *prober) addUnicastFlows(template Flow, link topology.Link, maxPairs int, isUsable func(topology.VMID) bool) int {
+func (probes *neighborCache) addUnicastFlows(template Flow, link topology.Link, maxPairs int, isUsable func(topology.VMID) bool) int {
 	rack := probes.plan.Topology.GetRack(link.Rack)
 	flowCount := 0
 	for index := range min(maxPairs, len(rack.Switches)+1) {
@@ -208,7 +208,7 @@ func (probes *prober) addUnicastFlows(template Flow, link topology.Link, maxPair
 // findPair returns a usable VM of link's rack and one of the same tenant segment in another rack,
 // from the smallest tenant segment that has such a pair. It prefers a pair that isPreferred accepts,
 // and then one whose other rack is not attached to link's switch.
-func (probes *prober) findPair(link topology.Link, isUsable func(topology.VMID) bool,
+func (probes *neighborCache) findPair(link topology.Link, isUsable func(topology.VMID) bool,
 	isPreferred func(inside topology.VM, other *topology.Rack) bool,
 ) (inside, outside topology.VMID, isFound bool) {
 	const preferredScore, independentScore = 2, 1
@@ -248,14 +248,14 @@ func (probes *prober) findPair(link topology.Link, isUsable func(topology.VMID) 
 }
 
 // addFlow completes flow and pins its VMs.
-func (probes *prober) addFlow(flow Flow, source, destination topology.VMID) *Flow {
+func (probes *neighborCache) addFlow(flow Flow, source, destination topology.VMID) *Flow {
 	probes.pinned[source], probes.pinned[destination] = true, true
 	probes.plan.Flows = append(probes.plan.Flows, probes.completeFlow(flow, source, destination))
 	return &probes.plan.Flows[len(probes.plan.Flows)-1]
 }
 
 // completeFlow gives flow the next ID, its VMs and a source port.
-func (probes *prober) completeFlow(flow Flow, source, destination topology.VMID) Flow {
+func (probes *neighborCache) completeFlow(flow Flow, source, destination topology.VMID) Flow {
 	vms := probes.plan.Topology.VMs
 	probes.lastFlowID++
 	flow.ID = probes.lastFlowID
@@ -267,7 +267,7 @@ func (probes *prober) completeFlow(flow Flow, source, destination topology.VMID)
 
 // steerFlow changes the source port of flow until it hashes to the link of rack at position, by the
 // rendezvous hashing with which a rack picks a link and a switch picks an attachment.
-func (probes *prober) steerFlow(flow *Flow, rack *topology.Rack, position int) {
+func (probes *neighborCache) steerFlow(flow *Flow, rack *topology.Rack, position int) {
 	nodes := probes.plan.Topology.Nodes
 	udp := packet.UDP{
 		SourceMAC: flow.Source.MAC(), SourceIP: flow.Source.IP(),
@@ -287,7 +287,7 @@ func (probes *prober) steerFlow(flow *Flow, rack *topology.Rack, position int) {
 
 // addFinalFlows broadcasts into a sample of the racks once the fabric has settled, between VMs
 // that are not in changed.
-func (probes *prober) addFinalFlows(changed map[topology.VMID]fabric.RackID) {
+func (probes *neighborCache) addFinalFlows(changed map[topology.VMID]fabric.RackID) {
 	plan := probes.plan
 	template := Flow{Fault: NoFault, IsBroadcast: true, Start: plan.SettledAt, End: plan.SettledAt + finalFlowTime, Interval: finalFlowInterval}
 	plan.End = template.End + plan.Topology.Scenario.Topology.SiteRTT + finalDrainTime

@@ -189,8 +189,8 @@ func (member *Member) waitForGroup(ctx context.Context, isDone func(groupStatus)
 			return false, fmt.Errorf("host %s has another scenario, hosts file or certificate authority than this host", hosts[0].Name)
 		case group.FailedHost != noHost:
 			return false, fmt.Errorf("host %s failed during startup; see its output", getName(group.FailedHost))
-		case group.RepliedAt != 0 && time.Since(repliedAt) > silenceTimeout:
-			return false, fmt.Errorf("host %s has not replied for %v", hosts[0].Name, silenceTimeout)
+		case group.RepliedAt != 0 && time.Since(repliedAt) > idleTimeout:
+			return false, fmt.Errorf("host %s has not replied for %v", hosts[0].Name, idleTimeout)
 		case time.Since(printedAt) > progressInterval:
 			member.options.PrintProgress("waiting for %s", describeDelay())
 			printedAt = time.Now()

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// silenceTimeout fails the startup when a host that has joined stops polling.
-	silenceTimeout = time.Minute
+	// idleTimeout fails the startup when a host that has joined stops polling.
+	idleTimeout = time.Minute
 	// summaryInterval bounds the cost of summarizing, which is linear in the number of hosts.
 	summaryInterval = 5 * time.Millisecond
 	// The start of the load is announced this far ahead, so that every host learns it in time.
@@ -100,7 +100,7 @@ func (s *server) summarizeStatuses(now fabric.Instant) {
 		if status.Stage == summary.Stage {
 			summary.SlowHostCount++
 		}
-		isSilent := s.heardAt[index] != 0 && now.Sub(s.heardAt[index]) > silenceTimeout
+		isSilent := s.heardAt[index] != 0 && now.Sub(s.heardAt[index]) > idleTimeout
 		// Once the load is scheduled, the loss of a host is a fault that the others run through.
 		if (status.HasFailed || isSilent) && summary.FailedHost == noHost && summary.Start.At == 0 {
 			summary.FailedHost = int32(index)

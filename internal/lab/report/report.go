@@ -34,8 +34,8 @@ type Report struct {
 	CPUCores         float64               `json:"cpu_cores"`
 	FalseDetections  int                   `json:"false_detections"`
 	Violations       map[Violation]int     `json:"violations"`
-	// Excused counts, by the counter that they would raise, the exemptions under excuses 5 and 6.
-	Excused map[Violation]int `json:"excused,omitempty"`
+	// ExemptedDeadlines counts, by the counter that they would raise, the exemptions under exempts 5 and 6.
+	ExemptedDeadlines map[Violation]int `json:"excused,omitempty"`
 
 	// PreparedMoves is nil if the run had none.
 	PreparedMoves *PreparedMoves `json:"prepared_moves,omitempty"`
@@ -92,10 +92,10 @@ const (
 // IsDeadline reports whether violation is a missed deadline. Every other counter is a wrong answer.
 func (violation Violation) IsDeadline() bool { return strings.HasPrefix(string(violation), "late_") }
 
-// CountExcused returns the number of exemptions under excuses 5 and 6.
-func (report *Report) CountExcused() int {
+// CountExempt returns the number of exemptions under exempts 5 and 6.
+func (report *Report) CountExempt() int {
 	total := 0
-	for _, count := range report.Excused {
+	for _, count := range report.ExemptedDeadlines {
 		total += count
 	}
 	return total
@@ -121,11 +121,11 @@ type Fault struct {
 	UndoneSeconds *float64 `json:"undone_s,omitempty"`
 	Detection     *float64 `json:"detection_ms,omitempty"`
 	Withdrawal    *float64 `json:"withdrawal_ms,omitempty"`
-	// ExcusedWithdrawal is the longest withdrawal that item 5 or 6 excuses.
-	ExcusedWithdrawal *float64 `json:"excused_withdrawal_ms,omitempty"`
-	Outage            *float64 `json:"outage_ms,omitempty"`
-	BroadcastGap      *float64 `json:"broadcast_gap_ms,omitempty"`
-	Resync            *float64 `json:"resync_s,omitempty"`
+	// ExemptWithdrawal is the longest withdrawal that item 5 or 6 exempts.
+	ExemptWithdrawal *float64 `json:"excused_withdrawal_ms,omitempty"`
+	Outage           *float64 `json:"outage_ms,omitempty"`
+	BroadcastGap     *float64 `json:"broadcast_gap_ms,omitempty"`
+	Resync           *float64 `json:"resync_s,omitempty"`
 	// Recovery and Forwarding count from the undo.
 	Recovery    *float64 `json:"recovery_s,omitempty"`
 	Forwarding  *float64 `json:"forwarding_s,omitempty"`
@@ -157,15 +157,15 @@ type Distribution struct {
 	P50   float64 `json:"p50"`
 	P99   float64 `json:"p99"`
 	Max   float64 `json:"max"`
-	// ExcusedCount and ExcusedMax describe further samples, which missed their deadline under excuse 5 or 6.
-	ExcusedCount int     `json:"excused_count,omitempty"`
-	ExcusedMax   float64 `json:"excused_max,omitempty"`
+	// ExemptCount and ExemptMax describe further samples, which missed their deadline under exemption 5 or 6.
+	ExemptCount int     `json:"excused_count,omitempty"`
+	ExemptMax   float64 `json:"excused_max,omitempty"`
 }
 
-// NewFigure summarizes samples, and beside them the excused ones.
-func NewFigure(samples, excused []float64) Distribution {
+// NewFigure summarizes samples, and beside them the exempted ones.
+func NewFigure(samples, exempt []float64) Distribution {
 	figure := NewDistribution(samples)
-	figure.ExcusedCount, figure.ExcusedMax = len(excused), NewDistribution(excused).Max
+	figure.ExemptCount, figure.ExemptMax = len(exempt), NewDistribution(exempt).Max
 	return figure
 }
 

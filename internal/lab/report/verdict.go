@@ -44,7 +44,7 @@ func (report *Report) FormatVerdict() string {
 	return strings.Join(append(lines, "", report.FormatConclusion(), ""), "\n")
 }
 
-// JudgePromise returns VIOLATED, unknown, excused or kept.
+// JudgePromise returns VIOLATED, unknown, exempted or kept.
 func (report *Report) JudgePromise(promise Promise) string {
 	isCounted := func(counts map[Violation]int) bool {
 		return slices.ContainsFunc(promise.Violations, func(violation Violation) bool { return counts[violation] > 0 })
@@ -54,7 +54,7 @@ func (report *Report) JudgePromise(promise Promise) string {
 		return "VIOLATED"
 	case report.MissingHistories > 0:
 		return "unknown"
-	case isCounted(report.Excused):
+	case isCounted(report.ExemptedDeadlines):
 		return "excused"
 	}
 	return "kept"
@@ -73,8 +73,8 @@ func (report *Report) FormatConclusion() string {
 		return fmt.Sprintf("FAIL: violation count is %d: %d wrong answers and %d missed deadlines.", count, count-deadlineCount, deadlineCount)
 	case report.MissingHistories > 0:
 		return fmt.Sprintf("INCOMPLETE: no violation was found, but the history of %d processes is missing.", report.MissingHistories)
-	case report.CountExcused() > 0:
-		return fmt.Sprintf("PASS WITH EXCUSES: no violation, but %d delays or drops with a physical path are excused by item 5 or 6.", report.CountExcused())
+	case report.CountExempt() > 0:
+		return fmt.Sprintf("PASS WITH EXCUSES: no violation, but %d delays or drops with a physical path are excused by item 5 or 6.", report.CountExempt())
 	}
 	return "PASS: every promise was kept."
 }
@@ -113,10 +113,10 @@ func (report *Report) formatFigures() []string {
 		{"switch_rss_mb", report.SwitchRSS}, {"reflector_rss_mb", report.ReflectorRSS},
 	} {
 		line := fmt.Sprintf("%-22s %8d %9.2f %9.2f %9.2f", row.key, row.Count, row.P50, row.P99, row.Max)
-		if row.ExcusedCount > 0 {
-			line += fmt.Sprintf("   and %d excused, max %.2f", row.ExcusedCount, row.ExcusedMax)
+		if row.ExemptCount > 0 {
+			line += fmt.Sprintf("   and %d excused, max %.2f", row.ExemptCount, row.ExemptMax)
 		}
-		if row.Count+row.ExcusedCount > 0 {
+		if row.Count+row.ExemptCount > 0 {
 			lines = append(lines, line)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"syscall"
 
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/plan"
@@ -22,7 +22,7 @@ import (
 // injection is a fault that has been applied.
 type injection struct {
 	fault     *plan.Fault
-	condition conditions.FaultID
+	condition faults.FaultID
 	record    history.Fault
 }
 

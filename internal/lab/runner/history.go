@@ -61,7 +61,7 @@ func checkHistory(path string, schedule *plan.Plan) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	result, err := check.Check(&check.Input{Truth: check.NewTruth(schedule), Run: run, Logs: logs.Logs})
+	result, err := check.Check(&check.Input{Oracle: check.NewOracle(schedule), Run: run, Logs: logs.Logs})
 	return result, errors.Join(err, logs.Close())
 }
 

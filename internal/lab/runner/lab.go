@@ -23,8 +23,8 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
-	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/control"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -61,7 +61,7 @@ type lab struct {
 	// fail cancels the context of everything that runs in the lab.
 	fail      context.CancelCauseFunc
 	launcher  *machine.Launcher
-	publisher *conditions.Publisher
+	publisher *faults.Publisher
 	// storePath is on a real disk, so that fsync has its real cost.
 	storePath string
 	members   []member
@@ -154,7 +154,7 @@ func (instance *lab) prepare(source *scenario.Scenario) (err error) {
 	if err := errors.Join(instance.WriteDescription(), os.MkdirAll(instance.GetHistoryPath(), 0o700)); err != nil {
 		return err
 	}
-	if instance.publisher, err = conditions.CreatePublisher(instance.Path, plan.NewDirectory(instance.Topology)); err != nil {
+	if instance.publisher, err = faults.CreatePublisher(instance.Path, plan.NewDirectory(instance.Topology)); err != nil {
 		return err
 	}
 	if host := instance.share; host != nil {

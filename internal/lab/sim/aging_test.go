@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/rack"
 )
 
@@ -23,7 +23,7 @@ func TestAbandonedWithdrawalDoesNotRestartTheTimeout(t *testing.T) {
 	reference, s := startWithDeletedVM(), startWithDeletedVM()
 	reference.waitForLocation(15*time.Second, vm, fabric.NoRack, reference.layout.Reflectors[0])
 	s.runUntil(reference.now.Add(-50 * time.Millisecond))
-	heal := s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane}, s.layout.Switches[0], s.layout.Switches[2])
+	heal := s.addCondition(faults.Fault{Kind: faults.Partition, Plane: faults.ControlPlane}, s.layout.Switches[0], s.layout.Switches[2])
 	s.runFor(400 * time.Millisecond)
 	s.waitForLocation(0, vm, rackA)
 	heal()
@@ -34,9 +34,9 @@ func TestAbandonedWithdrawalDoesNotRestartTheTimeout(t *testing.T) {
 func TestArrivalInDetachedLargeRackIsLearnedFirst(t *testing.T) {
 	t.Parallel()
 	s, vm := startScript(t, ""), newVM(100, 0, false)
-	var links []conditions.Link
+	var links []faults.Link
 	for _, id := range s.layout.GetRack(rackA).Switches {
-		links = append(links, conditions.Link{Rack: rackA, Switch: s.layout.Nodes[id].RouterID})
+		links = append(links, faults.Link{Rack: rackA, Switch: s.layout.Nodes[id].RouterID})
 	}
 	for index := range 16_000 {
 		s.createVM(newVM(101, 1+index, false), rackA)
@@ -45,7 +45,7 @@ func TestArrivalInDetachedLargeRackIsLearnedFirst(t *testing.T) {
 		}
 	}
 	s.runFor(2 * time.Second)
-	repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: links})
+	repair := s.addCondition(faults.Fault{Kind: faults.LinkDown, Links: links})
 	s.runFor(time.Second)
 	s.requireNoError(s.wakeRackHost(rackA).AddVM(s.now, rackA, rack.Arrival{VM: vm, IsMigration: true}))
 	s.runFor(2 * time.Second)

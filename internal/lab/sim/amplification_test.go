@@ -9,7 +9,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/testtier"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/topology"
 )
@@ -84,8 +84,8 @@ func TestFlappingMeshBoundsAdjacencyRelays(t *testing.T) {
 		links_per_rack: [2, 2], segments: 2, vms: 40, site_rtt: 20ms}}`))
 	byteCount := 0
 	s.countReflectorInput(&byteCount)
-	impairment := conditions.Impairment{Delay: 300 * time.Millisecond, Jitter: 100 * time.Millisecond}
-	s.addCondition(conditions.Fault{Kind: conditions.Impair, Impairment: impairment}, s.layout.Reflectors...)
+	impairment := faults.Impairment{Delay: 300 * time.Millisecond, Jitter: 100 * time.Millisecond}
+	s.addCondition(faults.Fault{Kind: faults.Impair, Impairment: impairment}, s.layout.Reflectors...)
 	s.runFor(3 * time.Second)
 	if limit := 16 << 20; byteCount > limit {
 		t.Errorf("the reflectors received %d bytes, expected at most %d", byteCount, limit)
@@ -98,7 +98,7 @@ func TestFlappingLinkIsDamped(t *testing.T) {
 	observer := s.layout.Switches[1]
 	previousCount := len(s.listRecords(observer, history.KindNextHop))
 	for range 10 {
-		repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: rackA, Switch: s.layout.Switches[0].RouterID}}})
+		repair := s.addCondition(faults.Fault{Kind: faults.LinkDown, Links: []faults.Link{{Rack: rackA, Switch: s.layout.Switches[0].RouterID}}})
 		s.runFor(100 * time.Millisecond)
 		repair()
 		s.runFor(600 * time.Millisecond)

@@ -27,7 +27,7 @@ type hostClock struct {
 	wallClockError time.Duration
 }
 
-func (n *noise) drawClock() hostClock {
+func (n *jitter) drawClock() hostClock {
 	return hostClock{
 		origin:         fabric.Instant(n.Int64N(int64(drawChoice(n.Rand, time.Second, 1000*time.Hour)))),
 		drift:          (2*n.Float64() - 1) * maxDrift,

@@ -10,7 +10,7 @@ import (
 
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/replication/table"
@@ -160,7 +160,7 @@ func (s *guestScript) injectRandomFault() (undo func(), isOfReflector bool) {
 		targets = targets[index : index+1]
 	}
 	if s.random.IntN(2) == 0 {
-		return s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane}, targets...), isOfReflector
+		return s.addCondition(faults.Fault{Kind: faults.Partition, Plane: faults.ControlPlane}, targets...), isOfReflector
 	}
 	s.killNodes(targets...)
 	for _, target := range targets {

@@ -10,7 +10,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -165,7 +165,7 @@ func TestCollectedAddressDoesNotReturn(t *testing.T) {
 	s.createVM(kept, rackA)
 	s.runFor(time.Second)
 	oldDisk := s.members[restored.ID].disk.clone()
-	heal := s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane}, isolated)
+	heal := s.addCondition(faults.Fault{Kind: faults.Partition, Plane: faults.ControlPlane}, isolated)
 	s.runFor(time.Second)
 	s.deleteVM(deleted, rackA)
 	s.waitForCollection(deleted, s.layout.Reflectors...)
@@ -241,7 +241,7 @@ func TestClientThatStopsReadingDelaysNobody(t *testing.T) {
 	s.killNodes(switches[2], stalled)
 	s.runFor(time.Second)
 	// With a larger buffer the transfer could end between two polls.
-	s.noise.streamBufferSize = 1 << 10
+	s.jitter.streamBufferSize = 1 << 10
 	restartedAt := s.now
 	s.startNodes(switches[2], stalled)
 	s.waitUntil(restartDeadline, "both sessions are open", func() bool {
@@ -254,7 +254,7 @@ func TestClientThatStopsReadingDelaysNobody(t *testing.T) {
 	}
 	s.moveVM(vm, rackA, rackB)
 	s.waitForLocation(moveDeadline, vm, rackB, readers...)
-	s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: rackA, Switch: switches[0].RouterID}}})
+	s.addCondition(faults.Fault{Kind: faults.LinkDown, Links: []faults.Link{{Rack: rackA, Switch: switches[0].RouterID}}})
 	s.runFor(withdrawalDeadline)
 	for _, target := range readers {
 		s.members[target.ID].table.VisitNextHops(func(id fabric.RackID, nextHop fabric.RouterID) {
@@ -282,7 +282,7 @@ func TestUploadDelaysNoMove(t *testing.T) {
 	s.createVM(vm, rackB)
 	s.createVMs(20_000, func(index int) config.VM { return newVM(200, index, true) })
 	// Site 0's switches fail over to site 1, and upload their racks' addresses through a small window.
-	s.noise.streamBufferSize, s.noise.maxNetworkDelay = 1<<10, 3*time.Millisecond
+	s.jitter.streamBufferSize, s.jitter.maxNetworkDelay = 1<<10, 3*time.Millisecond
 	s.killNodes(s.layout.Reflectors[0])
 	s.runFor(50 * time.Millisecond)
 	s.moveVM(vm, rackB, rackA)

@@ -6,7 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 )
 
 // A restarted switch withdraws its links before it has fabric time, by incrementing their old sequence numbers.
@@ -37,7 +37,7 @@ func TestPartitionOfSwitchGivesNoWithdrawalSample(t *testing.T) {
 	t.Parallel()
 	s := startScript(t, "")
 	s.runFor(15 * time.Second)
-	heal := s.addCondition(conditions.Fault{Kind: conditions.Partition}, s.layout.Switches[0])
+	heal := s.addCondition(faults.Fault{Kind: faults.Partition}, s.layout.Switches[0])
 	s.runFor(4500 * time.Millisecond)
 	heal()
 	s.runFor(restartDeadline)

@@ -43,7 +43,7 @@ func (m *lifecycleModel) failModel(vm *modelVM, format string, arguments ...any)
 	m.tb.Fatalf("%s%s\n%s", prefix, fmt.Sprintf(format, arguments...), strings.Join(events, "\n"))
 }
 
-// checkOrder requires that the locations in each table are a subsequence of the stays, and that a deletion is of a stay that has ended.
+// checkOrder requires that the locations in each table are a subsequence of the location epochs, and that a deletion is of a location epoch that has ended.
 func (m *lifecycleModel) checkOrder(vm *modelVM) {
 	if m.collectsTombstones {
 		return
@@ -53,11 +53,11 @@ func (m *lifecycleModel) checkOrder(vm *modelVM) {
 		if !isKnown || m.hosts[target.ID].process == nil {
 			continue
 		}
-		offset := slices.Index(vm.stays[vm.stayIndexes[target.ID]:], record.Rack)
+		offset := slices.Index(vm.locationEpochs[vm.locationEpochIndexes[target.ID]:], record.Rack)
 		if offset < 0 {
-			m.failModel(vm, "%s has gone back to %+v from index %d of the stays %v", target.Name, record, vm.stayIndexes[target.ID], vm.stays)
+			m.failModel(vm, "%s has gone back to %+v from index %d of the stays %v", target.Name, record, vm.locationEpochIndexes[target.ID], vm.locationEpochs)
 		}
-		if vm.stayIndexes[target.ID] += offset; vm.stayIndexes[target.ID] == len(vm.stays)-1 && record.IsWithdrawn() && !record.IsTimeout() {
+		if vm.locationEpochIndexes[target.ID] += offset; vm.locationEpochIndexes[target.ID] == len(vm.locationEpochs)-1 && record.IsWithdrawn() && !record.IsTimeout() {
 			m.failModel(vm, "%s has the deletion %+v of the current stay", target.Name, record)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"bilvane.example/evpn/internal/agent/agenttest"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/topology"
 )
 
@@ -37,23 +37,23 @@ func (m *lifecycleModel) injectFault() {
 	}
 	duration := m.drawDuration(100*time.Millisecond, longest)
 	var switches []topology.Node
-	var links []conditions.Link
+	var links []faults.Link
 	omitted := m.random.IntN(2 * len(target.Switches))
 	for index, id := range target.Switches {
 		if index != omitted {
-			switches, links = append(switches, m.layout.Nodes[id]), append(links, conditions.Link{Rack: target.ID, Switch: m.layout.Nodes[id].RouterID})
+			switches, links = append(switches, m.layout.Nodes[id]), append(links, faults.Link{Rack: target.ID, Switch: m.layout.Nodes[id].RouterID})
 		}
 	}
 	var undo func()
 	name := [...]string{"link_down", "link_blackhole", "loss", "pause", "restart", "switch restart"}[m.random.IntN(6)]
 	switch isRunning := m.findHost(target.ID) != nil; {
 	case name == "link_down":
-		undo = m.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: links})
+		undo = m.addCondition(faults.Fault{Kind: faults.LinkDown, Links: links})
 	case name == "link_blackhole":
-		direction := [...]conditions.Direction{conditions.BothDirections, conditions.ToRack, conditions.ToSwitch}[m.random.IntN(3)]
-		undo, name = m.addCondition(conditions.Fault{Kind: conditions.LinkBlackhole, Links: links, Direction: direction}), name+" "+string(direction)
+		direction := [...]faults.Direction{faults.BothDirections, faults.ToRack, faults.ToSwitch}[m.random.IntN(3)]
+		undo, name = m.addCondition(faults.Fault{Kind: faults.LinkBlackhole, Links: links, Direction: direction}), name+" "+string(direction)
 	case name == "loss":
-		repair := m.addCondition(conditions.Fault{Kind: conditions.Impair, Links: links, Impairment: conditions.Impairment{Loss: 0.3, Reorder: 0.2}})
+		repair := m.addCondition(faults.Fault{Kind: faults.Impair, Links: links, Impairment: faults.Impairment{Loss: 0.3, Reorder: 0.2}})
 		m.lossCount++
 		undo = func() {
 			m.lossCount--

@@ -32,8 +32,8 @@ var (
 
 const (
 	modelPollInterval = 5 * time.Millisecond
-	// minModelStay is above the 100 ms for which a rack assumes that a guest stays.
-	minModelStay = 150 * time.Millisecond
+	// minModelLocationEpoch is above the 100 ms for which a rack assumes that a guest stays.
+	minModelLocationEpoch = 150 * time.Millisecond
 )
 
 var (
@@ -45,7 +45,7 @@ var (
 // modelVM is the ground truth of one VM.
 type modelVM struct {
 	config.VM
-	// A silent guest sends nothing, so only the orchestrator's numbers order its stays.
+	// A silent guest sends nothing, so only the orchestrator's numbers order its location epochs.
 	isSilent bool
 	// sequence is the last number that the orchestrator has used. It counts by 1.
 	sequence fabric.Sequence
@@ -53,10 +53,10 @@ type modelVM struct {
 	// current is the port of the running guest, and prepared the destination of its migration. Either may be nil.
 	current, prepared *modelPort
 	movedAt           fabric.Instant
-	// stays has the rack of each stay, and fabric.NoRack for each deletion.
-	stays []fabric.RackID
-	// stayIndexes has the earliest stay that explains what each switch and reflector has held.
-	stayIndexes map[topology.NodeID]int
+	// locationEpochs has the rack of each location epoch, and fabric.NoRack for each deletion.
+	locationEpochs []fabric.RackID
+	// locationEpochIndexes has the earliest location epoch that explains what each switch and reflector has held.
+	locationEpochIndexes map[topology.NodeID]int
 }
 
 // modelPort is one attachment of a VM.
@@ -102,7 +102,7 @@ type lifecycleModel struct {
 	faults        []modelFault
 	// lossCount counts the faults that lose datagrams at random.
 	lossCount int
-	// collectsTombstones means that a returning rack can outlast the memory of a later stay.
+	// collectsTombstones means that a returning rack can outlast the memory of a later location epoch.
 	collectsTombstones bool
 	events             []string
 }
@@ -128,7 +128,7 @@ func startLifecycleModel(t *testing.T, seed int) *lifecycleModel {
 		m.neighbors = append(m.neighbors, &modelVM{VM: newVM(modelVNIs[0], 10+index, true)})
 	}
 	for _, vm := range slices.Concat(m.vms, m.neighbors) {
-		vm.ports, vm.stayIndexes = map[fabric.RackID]*modelPort{}, map[topology.NodeID]int{}
+		vm.ports, vm.locationEpochIndexes = map[fabric.RackID]*modelPort{}, map[topology.NodeID]int{}
 	}
 	for index, neighbor := range m.neighbors {
 		m.attachPort(neighbor, modelRacks[index], false)
@@ -203,7 +203,7 @@ func (m *lifecycleModel) detachPort(port *modelPort, isMigration bool) (hasSucce
 			vm.prepared = nil
 		}
 		if vm.current == port && !isMigration {
-			vm.current, vm.stays = nil, append(vm.stays, fabric.NoRack)
+			vm.current, vm.locationEpochs = nil, append(vm.locationEpochs, fabric.NoRack)
 		}
 	})
 }
@@ -215,7 +215,7 @@ func (m *lifecycleModel) runGuest(port *modelPort) {
 	if vm.current != nil {
 		vm.current.output = nil
 	}
-	if vm.current, vm.movedAt, vm.stays = port, m.now, append(vm.stays, port.rack); !vm.isSilent {
+	if vm.current, vm.movedAt, vm.locationEpochs = port, m.now, append(vm.locationEpochs, port.rack); !vm.isSilent {
 		m.sendFrame(port, packet.AppendRARP(nil, vm.MAC))
 	}
 }
@@ -252,7 +252,7 @@ func (m *lifecycleModel) restartGuest(vm *modelVM) {
 func (m *lifecycleModel) makeRandomCall() {
 	vm, id := m.vms[m.random.IntN(len(m.vms))], modelRacks[m.random.IntN(len(modelRacks))]
 	port, call := vm.ports[id], m.random.IntN(10)
-	if m.findHost(id) == nil || m.now.Sub(vm.movedAt) < minModelStay {
+	if m.findHost(id) == nil || m.now.Sub(vm.movedAt) < minModelLocationEpoch {
 		return
 	}
 	isAbandoned := port != nil && port != vm.current
@@ -286,8 +286,8 @@ func (m *lifecycleModel) makeRandomCall() {
 	}
 }
 
-// isAcknowledged reports whether the orchestrator has seen the VM's last stay durable. A superseded port has no
-// number from the orchestrator, so its activation can outrank only a stay that the fabric knows.
+// isAcknowledged reports whether the orchestrator has seen the VM's last location epoch durable. A superseded port has no
+// number from the orchestrator, so its activation can outrank only a location epoch that the fabric knows.
 func (m *lifecycleModel) isAcknowledged(vm *modelVM) bool {
 	return vm.current != nil && vm.current.isUsable() && m.findHost(vm.current.rack) != nil && m.getStatus(vm.current).State == node.VMDurable
 }

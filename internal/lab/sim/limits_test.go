@@ -10,7 +10,7 @@ import (
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/testtier"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/reflector"
 )
@@ -63,7 +63,7 @@ func (s *script) checkDeadlines(addLoad func(), racks [2]fabric.RackID, switches
 				})
 			})
 		}
-		repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: to, Switch: failed}}})
+		repair := s.addCondition(faults.Fault{Kind: faults.LinkDown, Links: []faults.Link{{Rack: to, Switch: failed}}})
 		waitForNextHop(withdrawalDeadline, false)
 		repair()
 		waitForNextHop(restartDeadline, true)

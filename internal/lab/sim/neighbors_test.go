@@ -7,7 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/rack"
 )
 
@@ -96,7 +96,7 @@ func TestIPsResolveWithoutReflectors(t *testing.T) {
 	s := startGuestScript(t, 0)
 	s.runGuests(moveDeadline)
 	for count := 1; count <= len(s.layout.Switches); count++ {
-		undo := s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane}, s.layout.Switches[:count]...)
+		undo := s.addCondition(faults.Fault{Kind: faults.Partition, Plane: faults.ControlPlane}, s.layout.Switches[:count]...)
 		s.runGuests(5 * time.Second)
 		s.checkAnswers(fmt.Sprintf("with %d switches cut off", count))
 		undo()

@@ -6,7 +6,7 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
@@ -40,7 +40,7 @@ func (s *simulation) startNode(id topology.NodeID) {
 	header := history.Header{Role: history.RoleRack, Node: fabric.RouterID(id), Incarnation: uint32(len(state.recorders)), StartedAt: s.now}
 	// A workload keeps the simulated clock, because the plan's times are the ground truth.
 	if self.Role != scenario.RoleRack {
-		started.clock, header.Role, header.Node = s.noise.drawClock(), history.RoleSwitch, self.RouterID
+		started.clock, header.Role, header.Node = s.jitter.drawClock(), history.RoleSwitch, self.RouterID
 	}
 	if self.Role == scenario.RoleReflector {
 		header.Role = history.RoleReflector
@@ -48,11 +48,11 @@ func (s *simulation) startNode(id topology.NodeID) {
 	recorder := history.NewMemoryRecorder(header)
 	state.recorders = append(state.recorders, recorder)
 	logger := s.logger.With(slog.String("node", self.Name))
-	emulator := conditions.NewEmulator(conditions.Options{
-		Directory: s.directory, Source: &s.conditions, Self: self.Endpoint, Network: started, Seed: s.noise.Uint64(), Logger: logger,
+	emulator := faults.NewEmulator(faults.Options{
+		Directory: s.directory, Source: &s.conditions, Self: self.Endpoint, Network: started, Seed: s.jitter.Uint64(), Logger: logger,
 	})
 	environment := node.Environment{
-		Network: emulator, Host: started, Observer: retimingObserver{recorder, &s.now}, Logger: logger, Seed: s.noise.Uint64(), Tuning: s.parameters,
+		Network: emulator, Host: started, Observer: retimingObserver{recorder, &s.now}, Logger: logger, Seed: s.jitter.Uint64(), Tuning: s.parameters,
 		Now: started.readClock(), WallClock: getWallClock(s.now).Add(started.clock.wallClockError + emulator.GetClockOffset()),
 	}
 	switch self.Role {
@@ -67,12 +67,12 @@ func (s *simulation) startNode(id topology.NodeID) {
 	started.wakeUp(s.now)
 }
 
-func (s *simulation) attachSwitch(id topology.NodeID, environment node.Environment, emulator *conditions.Emulator) {
+func (s *simulation) attachSwitch(id topology.NodeID, environment node.Environment, emulator *faults.Emulator) {
 	settings := s.layout.BuildSwitchConfig(id)
 	settings.ApplyDefaults()
 	machine := edge.New(settings, environment)
-	emulator.Attach(machine, conditions.Callbacks{
-		SetCarrier: func(now fabric.Instant, link conditions.Link, isUp bool) { machine.SetCarrier(now, link.Rack, isUp) },
+	emulator.Attach(machine, faults.Callbacks{
+		SetCarrier: func(now fabric.Instant, link faults.Link, isUp bool) { machine.SetCarrier(now, link.Rack, isUp) },
 		SetDrained: machine.SetDrained,
 	})
 	s.members[id].table = machine
@@ -82,13 +82,13 @@ func (s *simulation) attachSwitch(id topology.NodeID, environment node.Environme
 	}
 }
 
-func (s *simulation) attachReflector(id topology.NodeID, environment node.Environment, emulator *conditions.Emulator) *store {
+func (s *simulation) attachReflector(id topology.NodeID, environment node.Environment, emulator *faults.Emulator) *store {
 	settings, state := s.layout.BuildReflectorConfig(id), &s.members[id]
 	settings.ApplyDefaults()
 	opened := &store{world: s.world, disk: &state.disk, getFault: emulator.GetStorageFault, finishesAt: fabric.Never}
 	machine := reflector.New(settings, environment, opened)
 	opened.beginLoad(machine)
-	emulator.Attach(machine, conditions.Callbacks{})
+	emulator.Attach(machine, faults.Callbacks{})
 	state.table = machine
 	state.getStatus = func(now fabric.Instant) memberStatus {
 		status := machine.GetStatus(now)
@@ -97,10 +97,10 @@ func (s *simulation) attachReflector(id topology.NodeID, environment node.Enviro
 	return opened
 }
 
-func (s *simulation) attachWorkload(id topology.NodeID, environment node.Environment, emulator *conditions.Emulator, recorder *history.Recorder) {
+func (s *simulation) attachWorkload(id topology.NodeID, environment node.Environment, emulator *faults.Emulator, recorder *history.Recorder) {
 	machine := workload.New(s.layout.BuildRackHostConfig(id), environment, s.plan, recorder)
-	emulator.Attach(machine, conditions.Callbacks{
-		SetCarrier: func(now fabric.Instant, link conditions.Link, isUp bool) {
+	emulator.Attach(machine, faults.Callbacks{
+		SetCarrier: func(now fabric.Instant, link faults.Link, isUp bool) {
 			machine.SetCarrier(now, link.Rack, link.Switch, isUp)
 		},
 	})

@@ -8,13 +8,13 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/testtier"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/topology"
 )
 
 // partitionControl returns the function that heals the partition.
 func (s *script) partitionControl(targets ...topology.Node) func() {
-	return s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane}, targets...)
+	return s.addCondition(faults.Fault{Kind: faults.Partition, Plane: faults.ControlPlane}, targets...)
 }
 
 func (s *script) checkNeverRemoved(vm config.VM, targets ...topology.Node) {
@@ -26,7 +26,7 @@ func (s *script) checkNeverRemoved(vm config.VM, targets ...topology.Node) {
 	}
 }
 
-// The timeout of the interim stay is an ordinary tombstone. The stay after it has the deadline of a move.
+// The timeout of the interim location epoch is an ordinary tombstone. The location epoch after it has the deadline of a move.
 func TestVMThatReturnedDuringTimeoutInInterimRackIsLearnedAgain(t *testing.T) {
 	runForBothVMKinds(t, func(t *testing.T, isManaged bool) {
 		s, vm := startScript(t, ", address_timeout: 1s"), newVM(100, 0, isManaged)
@@ -73,12 +73,12 @@ func TestClaimOfSiblingBeyondPartitionDoesNotOutliveTimeout(t *testing.T) {
 	s := startScript(t, ", address_timeout: 1s")
 	// Switch 2 keeps only the reflector of the other site.
 	farSide := []topology.Node{s.layout.Reflectors[1], s.layout.Switches[2]}
-	heal := s.addCondition(conditions.Fault{Kind: conditions.Partition}, farSide...)
+	heal := s.addCondition(faults.Fault{Kind: faults.Partition}, farSide...)
 	s.runFor(3 * time.Second)
 	vm := newVM(100, 0, false)
 	// Each sibling in turn has the rack's only link, so switch 2 takes the higher number.
 	for index, failed := range []topology.Node{s.layout.Switches[2], s.layout.Switches[0]} {
-		repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: rackA, Switch: failed.RouterID}}})
+		repair := s.addCondition(faults.Fault{Kind: faults.LinkDown, Links: []faults.Link{{Rack: rackA, Switch: failed.RouterID}}})
 		if s.runFor(moveDeadline); index == 0 {
 			s.createVM(vm, rackA)
 		}
@@ -103,8 +103,8 @@ func TestResumedSwitchKeepsARackThatWasReattachedDuringThePause(t *testing.T) {
 	s.createVM(vm, rackA)
 	s.waitForLocation(moveDeadline, vm, rackA)
 	paused, sibling := s.layout.Switches[0], s.layout.Switches[2]
-	s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: rackA, Switch: paused.RouterID}}})
-	repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: rackA, Switch: sibling.RouterID}}})
+	s.addCondition(faults.Fault{Kind: faults.LinkDown, Links: []faults.Link{{Rack: rackA, Switch: paused.RouterID}}})
+	repair := s.addCondition(faults.Fault{Kind: faults.LinkDown, Links: []faults.Link{{Rack: rackA, Switch: sibling.RouterID}}})
 	s.runFor(time.Second)
 	s.pauseNode(paused.ID)
 	// The switch must not see its sessions close.
@@ -157,7 +157,7 @@ func TestEmptyReflectorBeyondPartitionGetsCopiesBeforeItServes(t *testing.T) {
 	s.waitForLocation(moveDeadline, vm, rackB)
 	restarted := s.layout.Reflectors[0]
 	farSide := []fabric.RouterID{s.layout.Reflectors[1].RouterID, s.layout.Switches[1].RouterID, s.layout.Switches[3].RouterID}
-	s.addCondition(conditions.Fault{Kind: conditions.Partition, From: farSide}, restarted)
+	s.addCondition(faults.Fault{Kind: faults.Partition, From: farSide}, restarted)
 	s.killNodes(restarted)
 	s.members[restarted.ID].disk = disk{}
 	s.startNodes(restarted)
@@ -202,7 +202,7 @@ func TestMoveSurvivesOnASwitchOfAnotherRackWhenItsSiteFails(t *testing.T) {
 	if witness.ID == origin.ID {
 		witness = s.layout.Switches[0]
 	}
-	s.addCondition(conditions.Fault{Kind: conditions.Partition, From: []fabric.RouterID{remote.RouterID}}, local, origin)
+	s.addCondition(faults.Fault{Kind: faults.Partition, From: []fabric.RouterID{remote.RouterID}}, local, origin)
 	s.moveVM(vm, rackB, rackA)
 	s.waitForLocation(moveDeadline, vm, rackA, witness)
 	s.killNodes(local, origin)
@@ -228,7 +228,7 @@ func TestReturnWithoutAnswerRestartsTheTimeout(t *testing.T) {
 	for _, vm := range vms {
 		host := s.wakeRackHost(rackA)
 		sentCount := host.GetStatus(s.now).Counters.FramesSent
-		// The VM stays until its first announcement has left. A shorter stay would be silent.
+		// The VM stays until its first announcement has left. A shorter location epoch would be silent.
 		for s.moveVM(vm, rackB, rackA); host.GetStatus(s.now).Counters.FramesSent == sentCount; {
 			s.runFor(10 * time.Microsecond)
 		}
@@ -249,8 +249,8 @@ func TestRackThatIsReattachedJustInTimeKeepsItsAddresses(t *testing.T) {
 		s.createVM(vms[index], rackA)
 	}
 	s.runFor(2 * moveDeadline)
-	links := []conditions.Link{{Rack: rackA, Switch: s.layout.Switches[0].RouterID}, {Rack: rackA, Switch: s.layout.Switches[2].RouterID}}
-	repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: links})
+	links := []faults.Link{{Rack: rackA, Switch: s.layout.Switches[0].RouterID}, {Rack: rackA, Switch: s.layout.Switches[2].RouterID}}
+	repair := s.addCondition(faults.Fault{Kind: faults.LinkDown, Links: links})
 	s.runFor(1999 * time.Millisecond)
 	repair()
 	s.runFor(moveDeadline)
@@ -268,7 +268,7 @@ func TestAbandonedClaimOnAnAbsentReflectorDoesNotOutliveTimeout(t *testing.T) {
 	absent := s.layout.Reflectors[1]
 	healOthers := s.partitionControl(s.layout.Reflectors[0])
 	s.runFor(moveDeadline)
-	healAbsent := s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane, IsOneWay: true}, absent)
+	healAbsent := s.addCondition(faults.Fault{Kind: faults.Partition, Plane: faults.ControlPlane, IsOneWay: true}, absent)
 	s.moveVM(vm, rackA, rackB)
 	s.moveVM(vm, rackB, rackA)
 	s.runFor(50 * time.Millisecond)

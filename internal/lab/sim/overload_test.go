@@ -11,7 +11,7 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/testtier"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/topology"
 )
 
@@ -32,13 +32,13 @@ type linkCounter struct {
 func (c linkCounter) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
 	var decoded packet.Packet
 	if channel == node.DataChannel && packet.Decode(payload, &decoded) == nil {
-		if _, isARP := packet.DecodeARP(decoded.Frame); isARP || decoded.Kind == packet.KindSilence {
+		if _, isARP := packet.DecodeARP(decoded.Frame); isARP || decoded.Kind == packet.KindIdleQuery {
 			c.total.linkMessageCount++
 		}
-		if decoded.Kind == packet.KindSilence && decoded.Silence.Location != packet.LocationUnstated {
+		if decoded.Kind == packet.KindIdleQuery && decoded.IdleQuery.Location != packet.LocationUnstated {
 			c.total.noticeCount++
 		}
-		if decoded.Kind == packet.KindLinkFrame && decoded.Presence.Announcement != 0 {
+		if decoded.Kind == packet.KindLinkFrame && decoded.LastSeen.Announcement != 0 {
 			c.total.announcingFrameCount++
 		}
 		c.total.linkMessageCount += len(decoded.Announcements)
@@ -92,7 +92,7 @@ func TestWorkPerChangeDoesNotRiseWithTheBacklog(t *testing.T) {
 		"burst": noFault,
 		"burst during an outage of the reflectors": func(s *script) { s.pauseNodes(20*time.Second, s.layout.Reflectors...) },
 		"burst during full disks": func(s *script) {
-			repair := s.addCondition(conditions.Fault{Kind: conditions.FullDisk}, s.layout.Reflectors...)
+			repair := s.addCondition(faults.Fault{Kind: faults.FullDisk}, s.layout.Reflectors...)
 			s.runFor(30 * time.Second)
 			repair()
 		},
@@ -114,7 +114,7 @@ func TestBriefLinkFailuresWithDeparturesAnnounceNoOtherVM(t *testing.T) {
 	s := startScriptWithIdleVMs(t)
 	readWork := s.countWork()
 	for index, target := range []topology.Node{s.layout.Switches[0], s.layout.Switches[2]} {
-		repair := s.addCondition(conditions.Fault{Kind: conditions.LinkBlackhole, Links: []conditions.Link{{Rack: rackA, Switch: target.RouterID}}})
+		repair := s.addCondition(faults.Fault{Kind: faults.LinkBlackhole, Links: []faults.Link{{Rack: rackA, Switch: target.RouterID}}})
 		s.runFor(250 * time.Millisecond)
 		moved := newVM(100, 4*index, false)
 		s.moveVM(moved, rackA, rackB)

@@ -28,7 +28,7 @@ func TestPreparedMovesLoseNothing(t *testing.T) {
 	batch := Batch{FirstSeed: 1, Count: *preparedSeedCount, WorkerCount: runtime.GOMAXPROCS(0), GetScenario: drawPreparedScenario}
 	err := batch.Run(t.Context(), func(result *Result) error {
 		// A network that loses datagrams loses those of a prepared move too.
-		if checkResult(t, result); result.Report == nil || result.Report.PreparedMoves == nil || newNoise(result.Scenario.Seed).lossPeriod > 0 {
+		if checkResult(t, result); result.Report == nil || result.Report.PreparedMoves == nil || newJitter(result.Scenario.Seed).lossPeriod > 0 {
 			return nil
 		}
 		moves := result.Report.PreparedMoves

@@ -97,7 +97,7 @@ func (p *process) wakeUp(at fabric.Instant) {
 	w := p.world
 	if state, wakeAt := &w.hosts[p.node.ID], &w.wakeTimes[p.node.ID]; at < min(*wakeAt, cmp.Or(p.runnableAt, fabric.Never)) && state.process == p && state.pauseCount == 0 {
 		readyAt, coreWait := max(at, w.now, p.preemptedUntil), w.drawCoreWait()
-		if *wakeAt = min(*wakeAt, readyAt.Add(w.noise.drawSchedulingDelay()+coreWait)); coreWait > 0 {
+		if *wakeAt = min(*wakeAt, readyAt.Add(w.jitter.drawSchedulingDelay()+coreWait)); coreWait > 0 {
 			p.runnableAt = at
 		}
 	}
@@ -108,7 +108,7 @@ func (p *process) runIteration() {
 	w, now := p.world, p.readClock()
 	w.wakeTimes[p.node.ID], p.runnableAt, w.runQueue.outputDelay = fabric.Never, 0, w.drawPreemption()
 	p.preemptedUntil = w.now.Add(w.runQueue.outputDelay)
-	if len(p.streamEvents) > 0 && w.noise.drawBool() {
+	if len(p.streamEvents) > 0 && w.jitter.drawBool() {
 		p.readStreams(now)
 	}
 	if p.sockets[node.DataChannel].getFirstArrival() <= w.now && w.now.Sub(p.livenessReadAt) > maxLivenessAge {
@@ -141,7 +141,7 @@ func (p *process) runIteration() {
 
 func (p *process) readLiveness(now fabric.Instant) {
 	p.livenessReadAt = p.world.now
-	p.readDatagrams(now, node.LivenessChannel, p.world.noise.socketCapacity)
+	p.readDatagrams(now, node.LivenessChannel, p.world.jitter.socketCapacity)
 }
 
 func (p *process) readDatagrams(now fabric.Instant, channel node.Channel, limit int) {
@@ -159,7 +159,7 @@ func (p *process) readDatagrams(now fabric.Instant, channel node.Channel, limit 
 func (p *process) readStreams(now fabric.Instant) {
 	count := p.streamEvents.countArrived(p.world.now)
 	if count > 1 {
-		mask := node.ConnectionID(p.world.noise.Uint64())
+		mask := node.ConnectionID(p.world.jitter.Uint64())
 		slices.SortStableFunc(p.streamEvents[:count], func(first, second input) int {
 			return cmp.Compare(first.connection.id^mask, second.connection.id^mask)
 		})
@@ -180,7 +180,7 @@ func (p *process) GetSendBuffer() []byte { return p.world.sendBuffer[:0] }
 func (p *process) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	w := p.world
 	receiver, queueDelay := w.findProcess(to), w.underlay.enqueue(w.now)
-	if receiver == nil || len(receiver.sockets[channel]) >= w.noise.socketCapacity || w.now >= w.loadStart && w.now < w.loadEnd && w.noise.drawLoss() {
+	if receiver == nil || len(receiver.sockets[channel]) >= w.jitter.socketCapacity || w.now >= w.loadStart && w.now < w.loadEnd && w.jitter.drawLoss() {
 		return
 	}
 	arrivesAt := w.drawArrival().Add(queueDelay)

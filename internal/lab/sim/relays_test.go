@@ -6,7 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 )
 
 // A change that its origin sends into a cut, before anyone has detected it, was withheld by every other reflector.
@@ -27,7 +27,7 @@ func TestWithheldRelaysCrossAPartialPartition(t *testing.T) {
 	}
 	createVMs(500 * time.Millisecond)
 	target := s.layout.Reflectors[5]
-	s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane, From: []fabric.RouterID{s.layout.Reflectors[0].RouterID}}, target)
+	s.addCondition(faults.Fault{Kind: faults.Partition, Plane: faults.ControlPlane, From: []fabric.RouterID{s.layout.Reflectors[0].RouterID}}, target)
 	vm := createVMs(20 * time.Millisecond)
 	s.waitForLocation(400*time.Millisecond, vm, rackA, target)
 }

@@ -61,12 +61,12 @@ func (w *world) drawCoreWait() time.Duration {
 	if period == nil || period.MaxDelay == 0 {
 		return 0
 	}
-	share := w.noise.Float64()
+	share := w.jitter.Float64()
 	return time.Duration(share * share * float64(period.MaxDelay))
 }
 
 func (w *world) drawPreemption() time.Duration {
-	if w.findSaturation() == nil || w.noise.IntN(preemptionPeriod) != 0 {
+	if w.findSaturation() == nil || w.jitter.IntN(preemptionPeriod) != 0 {
 		return 0
 	}
 	return w.drawCoreWait()
@@ -82,7 +82,7 @@ func (w *world) getInputLimit() int {
 
 // drawArrival returns when output of the running iteration reaches its receiver.
 func (w *world) drawArrival() fabric.Instant {
-	return w.now.Add(w.runQueue.outputDelay + w.noise.drawNetworkDelay())
+	return w.now.Add(w.runQueue.outputDelay + w.jitter.drawNetworkDelay())
 }
 
 // getMeshLag returns how long data for c waits beyond its arrival. Each reflector has its own share of MaxMeshLag.
@@ -105,7 +105,7 @@ func (p *process) GetRunQueueDepth(fabric.Instant) int {
 		return 0
 	}
 	if queue := &w.runQueue; w.now >= queue.changeAt {
-		queue.depth, queue.changeAt = (period.RunQueue+1)/2+w.noise.IntN(period.RunQueue+1), w.now.Add(runQueueInterval)
+		queue.depth, queue.changeAt = (period.RunQueue+1)/2+w.jitter.IntN(period.RunQueue+1), w.now.Add(runQueueInterval)
 	}
 	return w.runQueue.depth
 }

@@ -16,7 +16,7 @@ func TestSaturatedHostDelaysMovesWithoutFailingTheRun(t *testing.T) {
 	}
 	source.ApplyDefaults()
 	result := Run(source, nil)
-	if checkResult(t, result); result.Err == nil && (result.Report.Excused[report.LateMoves] == 0 || result.Report.Move.ExcusedMax <= 1000) {
+	if checkResult(t, result); result.Err == nil && (result.Report.ExemptedDeadlines[report.LateMoves] == 0 || result.Report.Move.ExemptMax <= 1000) {
 		t.Errorf("no late move was excused: %+v", result.Report.Move)
 	}
 }

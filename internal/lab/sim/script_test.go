@@ -12,7 +12,7 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
@@ -127,7 +127,7 @@ func (s *script) moveVM(vm config.VM, from, to fabric.RackID) {
 }
 
 // addCondition returns the function that undoes condition.
-func (s *script) addCondition(condition conditions.Fault, targets ...topology.Node) func() {
+func (s *script) addCondition(condition faults.Fault, targets ...topology.Node) func() {
 	for _, target := range targets {
 		condition.Nodes = append(condition.Nodes, target.RouterID)
 	}
@@ -226,7 +226,7 @@ func (s *script) stopReading(target topology.Node) func() {
 	for _, c := range s.hosts[target.ID].process.connections {
 		if c != nil && c.peer != nil {
 			s.waitUntil(time.Second, "a connection is idle", func() bool { return c.peer.unreadSize == 0 })
-			c.peer.unreadSize, senders = s.noise.streamBufferSize, append(senders, c.peer)
+			c.peer.unreadSize, senders = s.jitter.streamBufferSize, append(senders, c.peer)
 		}
 	}
 	return func() {

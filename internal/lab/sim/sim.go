@@ -12,7 +12,7 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/lab/check"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/report"
@@ -44,8 +44,8 @@ type Result struct {
 type simulation struct {
 	*world
 	plan       *plan.Plan
-	directory  *conditions.Directory
-	conditions conditions.FaultList
+	directory  *faults.Directory
+	conditions faults.FaultList
 	// members is indexed by topology.NodeID.
 	members []member
 	record  history.Run
@@ -75,7 +75,7 @@ type TimingStream uint64
 // RunWithTiming is Run with the delays of stream.
 func RunWithTiming(source *scenario.Scenario, stream TimingStream, logOutput io.Writer) (result *Result) {
 	s := newSimulation(source, logOutput)
-	s.noise.selectStream(source.Seed, stream)
+	s.jitter.selectStream(source.Seed, stream)
 	result = &Result{Scenario: source}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -92,7 +92,7 @@ func RunWithTiming(source *scenario.Scenario, stream TimingStream, logOutput io.
 		}
 	}
 	if result.Err == nil {
-		result.Report, result.Err = check.Check(&check.Input{Truth: check.NewTruth(s.plan), Run: &s.record, Logs: result.logs})
+		result.Report, result.Err = check.Check(&check.Input{Oracle: check.NewOracle(s.plan), Run: &s.record, Logs: result.logs})
 	}
 	return result
 }
@@ -102,9 +102,9 @@ func (s *simulation) startFabric() error {
 	layout := s.layout
 	s.record.StartedAt = s.now
 	s.record.Processes = history.ProcessCounts{Switch: len(layout.Switches), Reflector: len(layout.Reflectors), Rack: len(layout.RackHosts)}
-	for _, id := range s.noise.Perm(len(layout.Nodes)) {
+	for _, id := range s.jitter.Perm(len(layout.Nodes)) {
 		s.startNode(topology.NodeID(id))
-		s.runUntil(s.now.Add(s.noise.drawDuration(startupPollInterval)))
+		s.runUntil(s.now.Add(s.jitter.drawDuration(startupPollInterval)))
 	}
 	if err := s.waitUntilSettled(nil); err != nil {
 		return err
@@ -161,7 +161,7 @@ func (s *simulation) runLoad() {
 	// The checker expects each of the final broadcasts to arrive.
 	s.loadStart, s.loadEnd = start, s.record.LoadEnd
 	s.record.Starvation = s.listStarvation()
-	conditionIDs := make([]conditions.FaultID, len(s.plan.Faults))
+	conditionIDs := make([]faults.FaultID, len(s.plan.Faults))
 	s.record.Faults = make([]history.Fault, len(s.plan.Faults))
 	scaled, _ := s.layout.Scenario.ScaleParameters()
 	*s.parameters = *scaled
@@ -190,7 +190,7 @@ func (s *simulation) runLoadUntil(end fabric.Instant) {
 }
 
 // injectFault returns 0 for a fault that is not a condition.
-func (s *simulation) injectFault(fault *plan.Fault) conditions.FaultID {
+func (s *simulation) injectFault(fault *plan.Fault) faults.FaultID {
 	s.record.Faults[fault.ID] = fault.ConvertToRecord(s.layout)
 	s.record.Faults[fault.ID].StartedAt = s.now
 	if condition, isCondition := fault.ConvertToCondition(s.layout); isCondition {
@@ -218,7 +218,7 @@ func (s *simulation) injectFault(fault *plan.Fault) conditions.FaultID {
 	return 0
 }
 
-func (s *simulation) undoFault(fault *plan.Fault, conditionID conditions.FaultID) {
+func (s *simulation) undoFault(fault *plan.Fault, conditionID faults.FaultID) {
 	s.record.Faults[fault.ID].UndoneAt = s.now
 	if condition, isCondition := s.conditions.Remove(conditionID); isCondition {
 		s.wakeAffectedNodes(condition)
@@ -233,7 +233,7 @@ func (s *simulation) undoFault(fault *plan.Fault, conditionID conditions.FaultID
 	}
 }
 
-func (s *simulation) wakeAffectedNodes(condition conditions.Fault) {
+func (s *simulation) wakeAffectedNodes(condition faults.Fault) {
 	for _, endpoint := range s.directory.GetNodesToWake(condition) {
 		if running := s.findProcess(endpoint); running != nil {
 			running.wakeUp(s.now)

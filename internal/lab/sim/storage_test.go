@@ -8,7 +8,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/topology"
 )
@@ -44,7 +44,7 @@ func (s *script) checkDisks(vm config.VM, id fabric.RackID) {
 
 func TestDiskFaultDelaysAcknowledgementButNoMove(t *testing.T) {
 	runForBothVMKinds(t, func(t *testing.T, isManaged bool) {
-		for _, fault := range []conditions.Fault{{Kind: conditions.FullDisk}, {Kind: conditions.SlowDisk, Impairment: conditions.Impairment{Delay: 3 * time.Second}}} {
+		for _, fault := range []faults.Fault{{Kind: faults.FullDisk}, {Kind: faults.SlowDisk, Impairment: faults.Impairment{Delay: 3 * time.Second}}} {
 			// The faulty disk is that of the switch's own reflector, that of its replica, or both.
 			for _, bounds := range [][2]int{{1, 2}, {0, 1}, {0, 2}} {
 				s, vm := startScript(t, ""), newVM(100, 0, isManaged)
@@ -66,7 +66,7 @@ func TestDiskFaultDelaysAcknowledgementButNoMove(t *testing.T) {
 func TestUncommittedAddressSurvivesPowerLossOfReflectors(t *testing.T) {
 	runForBothVMKinds(t, func(t *testing.T, isManaged bool) {
 		s, vm := startScript(t, ""), newVM(100, 0, isManaged)
-		undo := s.addCondition(conditions.Fault{Kind: conditions.SlowDisk, Impairment: conditions.Impairment{Delay: time.Minute}}, s.layout.Reflectors...)
+		undo := s.addCondition(faults.Fault{Kind: faults.SlowDisk, Impairment: faults.Impairment{Delay: time.Minute}}, s.layout.Reflectors...)
 		s.createVM(vm, rackA)
 		s.runFor(time.Second)
 		s.killNodes(s.layout.Reflectors...)
@@ -85,7 +85,7 @@ func TestStoreLostWhileRunningIsRewritten(t *testing.T) {
 	s, earlier, later := startScript(t, ""), newVM(100, 0, true), newVM(100, 1, true)
 	s.createVM(earlier, rackA)
 	s.runFor(time.Second)
-	undo := s.addCondition(conditions.Fault{Kind: conditions.SlowDisk, Impairment: conditions.Impairment{Delay: 200 * time.Millisecond}}, s.layout.Reflectors...)
+	undo := s.addCondition(faults.Fault{Kind: faults.SlowDisk, Impairment: faults.Impairment{Delay: 200 * time.Millisecond}}, s.layout.Reflectors...)
 	s.createVM(later, rackB)
 	for _, target := range s.layout.Reflectors {
 		opened := s.hosts[target.ID].process.store

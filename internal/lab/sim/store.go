@@ -7,7 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -61,7 +61,7 @@ func (d *disk) loadTables() []table.Segment {
 type store struct {
 	world    *world
 	disk     *disk
-	getFault func() conditions.StorageFault
+	getFault func() faults.StorageFault
 	machine  *reflector.Reflector
 	// unread holds the tenant segments of the disk while isLoading. The next part is read at finishesAt.
 	unread    []table.Segment
@@ -80,7 +80,7 @@ func (s *store) Commit(batch *node.StoreBatch) {
 	}
 	fault := s.getFault()
 	s.pending, s.err = batch, nil
-	s.finishesAt = s.world.now.Add(fault.Delay + s.world.noise.drawDelay(s.world.noise.maxCommitDelay))
+	s.finishesAt = s.world.now.Add(fault.Delay + s.world.jitter.drawDelay(s.world.jitter.maxCommitDelay))
 	if fault.IsFull {
 		s.err = syscall.ENOSPC
 	}
@@ -94,10 +94,10 @@ func (s *store) beginLoad(machine *reflector.Reflector) {
 
 // loadPart reads about half of the remaining tenant segments.
 func (s *store) loadPart() {
-	count := s.world.noise.IntN(len(s.unread) + 1)
+	count := s.world.jitter.IntN(len(s.unread) + 1)
 	s.machine.Restore(s.unread[:count], nil)
 	if s.unread = s.unread[count:]; len(s.unread) > 0 {
-		s.finishesAt = s.world.now.Add(s.world.noise.drawDelay(maxLoadDelayRatio * s.world.noise.maxCommitDelay))
+		s.finishesAt = s.world.now.Add(s.world.jitter.drawDelay(maxLoadDelayRatio * s.world.jitter.maxCommitDelay))
 		return
 	}
 	s.machine.Restore(nil, s.disk.listBindings())
@@ -123,7 +123,7 @@ func (s *store) finishOperation(now fabric.Instant) {
 
 // losePower either keeps or drops the commit in progress.
 func (s *store) losePower() {
-	if s.pending != nil && s.err == nil && s.world.noise.drawBool() {
+	if s.pending != nil && s.err == nil && s.world.jitter.drawBool() {
 		s.disk.applyBatch(s.pending)
 	}
 }

@@ -140,11 +140,11 @@ func (c *connection) transmitOutput() {
 		return
 	}
 	w := c.owner.world
-	sentSize := min(len(c.output), w.noise.streamBufferSize-c.unreadSize)
+	sentSize := min(len(c.output), w.jitter.streamBufferSize-c.unreadSize)
 	for remainder := c.output[:sentSize]; len(remainder) > 0; {
 		size := len(remainder)
-		if w.noise.IntN(splitPeriod) == 0 {
-			size = 1 + w.noise.IntN(size)
+		if w.jitter.IntN(splitPeriod) == 0 {
+			size = 1 + w.jitter.IntN(size)
 		}
 		c.peer.queueEvent(dataEvent, w.copyBuffer(remainder[:size]))
 		remainder = remainder[size:]
@@ -164,7 +164,7 @@ func (c *connection) close() {
 	if c.peer == nil || c.peer.isClosed {
 		return
 	}
-	if w := c.owner.world; c.peer.unreadSize > 0 && w.noise.drawBool() {
+	if w := c.owner.world; c.peer.unreadSize > 0 && w.jitter.drawBool() {
 		events := &c.peer.owner.streamEvents
 		*events = slices.DeleteFunc(*events, func(event input) bool {
 			return event.connection == c.peer && event.kind == dataEvent && event.arrivesAt > w.now
@@ -180,7 +180,7 @@ func (c *connection) handleEvent(now fabric.Instant, kind eventKind, data []byte
 		p.machine.HandleConnect(now, c.id, c.remote)
 	case kind == dataEvent:
 		if c.peer.unreadSize -= len(data); len(c.peer.output) > 0 {
-			c.peer.owner.wakeUp(p.world.now.Add(p.world.noise.drawNetworkDelay()))
+			c.peer.owner.wakeUp(p.world.now.Add(p.world.jitter.drawNetworkDelay()))
 		}
 		p.machine.HandleStream(now, c.id, data)
 		p.world.releaseBuffer(data)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/faults"
 )
 
 func TestOnlyLongOutageCausesResynchronization(t *testing.T) {
@@ -15,7 +15,7 @@ func TestOnlyLongOutageCausesResynchronization(t *testing.T) {
 		s.createVM(vm, rackA)
 		s.runFor(time.Second)
 		before := s.getSwitchStatus(target).Counters
-		undo := s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane}, target)
+		undo := s.addCondition(faults.Fault{Kind: faults.Partition, Plane: faults.ControlPlane}, target)
 		s.runFor(duration / 2)
 		s.moveVM(vm, rackA, rackC)
 		if s.runFor(duration / 2); s.getSwitchStatus(target).IsServing {

@@ -12,12 +12,12 @@ import (
 // the receiver's queues, stamped with the arrival time, so the only events are process wake-ups.
 type world struct {
 	layout *topology.Topology
-	noise  *noise
+	jitter *jitter
 	now    fabric.Instant
 	// hosts and wakeTimes are indexed by topology.NodeID.
 	hosts     []host
 	wakeTimes []fabric.Instant
-	// The noise loses datagrams only from loadStart to loadEnd. Both are zero during the startup.
+	// The jitter loses datagrams only from loadStart to loadEnd. Both are zero during the startup.
 	loadStart, loadEnd fabric.Instant
 	runQueue           runQueue
 	underlay           underlay
@@ -46,7 +46,7 @@ type host struct {
 
 func newWorld(layout *topology.Topology, seed uint64) *world {
 	w := &world{
-		layout: layout, noise: newNoise(seed), now: startInstant,
+		layout: layout, jitter: newJitter(seed), now: startInstant,
 		hosts: make([]host, len(layout.Nodes)), wakeTimes: make([]fabric.Instant, len(layout.Nodes)),
 	}
 	for id := range w.wakeTimes {

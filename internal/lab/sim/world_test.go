@@ -64,19 +64,19 @@ func TestPausedProcessAcceptsAndBuffers(t *testing.T) {
 	pair := newProcessPair()
 	pair.pauseNode(pair.server.node.ID)
 	id := pair.client.Dial(pair.server.node.Endpoint)
-	sent := bytes.Repeat([]byte("0123456"), pair.noise.streamBufferSize)
+	sent := bytes.Repeat([]byte("0123456"), pair.jitter.streamBufferSize)
 	pair.client.Write(id, sent)
-	for range 2 * pair.noise.socketCapacity {
+	for range 2 * pair.jitter.socketCapacity {
 		pair.client.Send(node.DataChannel, pair.server.node.Endpoint, []byte{1})
 	}
 	pair.runOneSecond()
 	if backlog := pair.client.GetBacklog(id); pair.clientMachine.connectCount != 1 || pair.serverMachine.connectCount != 0 ||
-		backlog != len(sent)-pair.noise.streamBufferSize {
+		backlog != len(sent)-pair.jitter.streamBufferSize {
 		t.Fatalf("during the pause: %d and %d connects, backlog %d", pair.clientMachine.connectCount, pair.serverMachine.connectCount, backlog)
 	}
 	pair.resumeNode(pair.server.node.ID)
 	pair.runOneSecond()
-	if received := &pair.serverMachine; !slices.Equal(received.stream, sent) || received.readCount < 7 || received.datagramCount != pair.noise.socketCapacity {
+	if received := &pair.serverMachine; !slices.Equal(received.stream, sent) || received.readCount < 7 || received.datagramCount != pair.jitter.socketCapacity {
 		t.Errorf("received %d of %d bytes in %d reads, and %d datagrams", len(received.stream), len(sent), received.readCount, received.datagramCount)
 	}
 }

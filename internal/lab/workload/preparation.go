@@ -9,7 +9,7 @@ import (
 	"bilvane.example/evpn/internal/rack"
 )
 
-// prepareMove tells the local racks of event. sequence is the number of the VM's next stay.
+// prepareMove tells the local racks of event. sequence is the number of the VM's next location epoch.
 func (workload *Workload) prepareMove(now fabric.Instant, event plan.Event, sequence fabric.Sequence) (err error) {
 	if workload.locations[event.VM] == event.From {
 		err = workload.Migrator.PrepareDeparture(now, event.From, workload.plan.GetKey(event.VM), event.To)

@@ -122,12 +122,12 @@ func (session *Session) RequestFinal() { session.owesPoll, session.hasUnsentChan
 
 // Allow applies the result of StallDetector.Measure. The slack is also advertised, as a longer
 // Desired Min TX Interval, so that the peer waits as long. The real transmit rate stays.
-func (session *Session) Allow(now fabric.Instant, allowance Allowance) {
-	session.extraInterval, session.requestedInterval = allowance.Slack/DetectMultiplier, allowance.Requested/DetectMultiplier
-	session.Extend(allowance.Until)
-	if session.expiresAt != 0 && now >= session.expiresAt && allowance.ShouldDefer(now, cmp.Or(session.deferredAt, now)) {
+func (session *Session) Allow(now fabric.Instant, gracePeriod GracePeriod) {
+	session.extraInterval, session.requestedInterval = gracePeriod.Slack/DetectMultiplier, gracePeriod.Requested/DetectMultiplier
+	session.Extend(gracePeriod.Until)
+	if session.expiresAt != 0 && now >= session.expiresAt && gracePeriod.ShouldDefer(now, cmp.Or(session.deferredAt, now)) {
 		session.deferredAt = cmp.Or(session.deferredAt, now)
-		session.expiresAt = allowance.GetReviewAt(now, session.deferredAt)
+		session.expiresAt = gracePeriod.GetReviewAt(now, session.deferredAt)
 	}
 }
 

@@ -185,7 +185,7 @@ func TestRunQueueDefersDetectionInProportion(t *testing.T) {
 	for depth, expected := range map[int]time.Duration{0: 3 * interval, 1: 3 * interval, 6: 3*interval + 5*deferralPerThread, 100: 3*interval + maxDeferral} {
 		session, now := newUpPair(t).sessions[0], start
 		for ; session.IsUp(); now = now.Add(time.Millisecond) {
-			session.Allow(now, Allowance{host: fakeHost{depth}})
+			session.Allow(now, GracePeriod{host: fakeHost{depth}})
 			session.Expire(now)
 		}
 		if actual := now.Sub(start); actual < expected || actual > expected+minReviewDelay {
@@ -197,12 +197,12 @@ func TestRunQueueDefersDetectionInProportion(t *testing.T) {
 func TestOnlyRecurringLatenessGivesSlack(t *testing.T) {
 	detector := StallDetector{Host: fakeHost{depth: 10}}
 	now := start
-	runLate := func(count int, lateness time.Duration) (allowance Allowance) {
+	runLate := func(count int, lateness time.Duration) (gracePeriod GracePeriod) {
 		for range count {
 			now = detector.RecordDeadline(now, now.Add(interval)).Add(lateness)
-			allowance = detector.Measure(now, interval)
+			gracePeriod = detector.Measure(now, interval)
 		}
-		return allowance
+		return gracePeriod
 	}
 	if slack := runLate(1, time.Minute).Slack; slack != 0 {
 		t.Errorf("one stall gave a slack of %v", slack)

@@ -22,8 +22,8 @@ const (
 	minReviewDelay, maxReviewDelay = 10 * time.Millisecond, 50 * time.Millisecond
 )
 
-// Allowance is the extra time that peers get because the local host is slow.
-type Allowance struct {
+// GracePeriod is the extra time that peers get because the local host is slow.
+type GracePeriod struct {
 	// Until postpones every detection after a stall, during which the peers may have stalled too.
 	Until fabric.Instant
 	// Slack lengthens the detection time, at both ends, while the host is overloaded. Without it a
@@ -36,8 +36,8 @@ type Allowance struct {
 
 // ShouldDefer reports whether to wait longer for a peer that was due at dueAt. A peer on the same host
 // may only be waiting for a core, and the run queue tells for how long that is plausible.
-func (allowance Allowance) ShouldDefer(now, dueAt fabric.Instant) bool {
-	return allowance.host != nil && now < getDeferralEnd(dueAt, allowance.host.GetRunQueueDepth(now))
+func (gracePeriod GracePeriod) ShouldDefer(now, dueAt fabric.Instant) bool {
+	return gracePeriod.host != nil && now < getDeferralEnd(dueAt, gracePeriod.host.GetRunQueueDepth(now))
 }
 
 func getDeferralEnd(dueAt fabric.Instant, depth int) fabric.Instant {
@@ -47,24 +47,24 @@ func getDeferralEnd(dueAt fabric.Instant, depth int) fabric.Instant {
 }
 
 // GetReviewAt returns when to call ShouldDefer again.
-func (allowance Allowance) GetReviewAt(now, dueAt fabric.Instant) fabric.Instant {
+func (gracePeriod GracePeriod) GetReviewAt(now, dueAt fabric.Instant) fabric.Instant {
 	var delay time.Duration
-	if allowance.host != nil {
-		depth := allowance.host.GetRunQueueDepth(now)
+	if gracePeriod.host != nil {
+		depth := gracePeriod.host.GetRunQueueDepth(now)
 		delay = min(time.Duration(depth-1)*reviewDelayPerThread, getDeferralEnd(dueAt, depth).Sub(now))
 	}
 	return now.Add(min(max(delay, minReviewDelay), maxReviewDelay))
 }
 
-// HasExpired reports whether a timeout that was due at dueAt has expired after every allowance.
-func (allowance Allowance) HasExpired(now, dueAt fabric.Instant) bool {
-	dueAt = dueAt.Add(allowance.Slack)
-	return now >= dueAt && now > allowance.Until && !allowance.ShouldDefer(now, dueAt)
+// HasExpired reports whether a timeout that was due at dueAt has expired after every grace period.
+func (gracePeriod GracePeriod) HasExpired(now, dueAt fabric.Instant) bool {
+	dueAt = dueAt.Add(gracePeriod.Slack)
+	return now >= dueAt && now > gracePeriod.Until && !gracePeriod.ShouldDefer(now, dueAt)
 }
 
 // HasUnreadInput reports whether a silent stream may only be waiting for this process to read it.
-func (allowance Allowance) HasUnreadInput() bool {
-	return allowance.host != nil && allowance.host.HasUnreadInput()
+func (gracePeriod GracePeriod) HasUnreadInput() bool {
+	return gracePeriod.host != nil && gracePeriod.host.HasUnreadInput()
 }
 
 // StallDetector measures how long a process ran past its own deadline, because it was paused or
@@ -94,12 +94,12 @@ func (detector *StallDetector) GetLateness(now fabric.Instant) time.Duration {
 
 // HasElapsed reports whether now is past dueAt and past the deferral that the host's run queue adds to it.
 func (detector *StallDetector) HasElapsed(now, dueAt fabric.Instant) bool {
-	return now >= dueAt && !Allowance{host: detector.Host}.ShouldDefer(now, dueAt)
+	return now >= dueAt && !GracePeriod{host: detector.Host}.ShouldDefer(now, dueAt)
 }
 
-// Measure returns the allowance at the start of an Advance, for sessions with this interval.
+// Measure returns the grace period at the start of an Advance, for sessions with this interval.
 // One stall, however long, gives no slack; only lateness that recurs on a saturated host does.
-func (detector *StallDetector) Measure(now fabric.Instant, interval time.Duration) (allowance Allowance) {
+func (detector *StallDetector) Measure(now fabric.Instant, interval time.Duration) (gracePeriod GracePeriod) {
 	lateness := min(detector.GetLateness(now), DetectMultiplier*interval)
 	if lateness > max(detector.worstLateness, interval/4) && node.IsSaturated(detector.Host, now) {
 		detector.worstLateness = lateness
@@ -109,9 +109,9 @@ func (detector *StallDetector) Measure(now fabric.Instant, interval time.Duratio
 		detector.windowEnd, detector.worstLateness = now.Add(interval*3/4), 0
 	}
 	if lateness >= interval/2 {
-		allowance.Until = now.Add(lateness)
+		gracePeriod.Until = now.Add(lateness)
 	}
-	allowance.host = detector.Host
-	allowance.Slack = slackFactor * max(0, detector.meanLateness-DetectMultiplier*interval/smoothingWindows)
-	return allowance
+	gracePeriod.host = detector.Host
+	gracePeriod.Slack = slackFactor * max(0, detector.meanLateness-DetectMultiplier*interval/smoothingWindows)
+	return gracePeriod
 }

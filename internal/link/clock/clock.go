@@ -46,13 +46,13 @@ type Estimate struct {
 	// sentAt and updatedAt are the ends of the last sample.
 	sentAt, updatedAt fabric.Instant
 	sampleCount       int
-	// floorCount counts the samples as fast as the fastest. Queueing delay varies, so only a round
+	// watermarkCount counts the samples as fast as the fastest. Queueing delay varies, so only a round
 	// trip that recurs is the path's own.
-	floorCount int
-	// floorSince is the start of the first of them. localRoundTrip is the shortest exchange within the site since
+	watermarkCount int
+	// watermarkSince is the start of the first of them. localRoundTrip is the shortest exchange within the site since
 	// then, or 0: this host's own delay. localDelayFellAt is the start of the first, or of the last that shortened it by over Tolerance.
-	floorSince, localDelayFellAt fabric.Instant
-	localRoundTrip               time.Duration
+	watermarkSince, localDelayFellAt fabric.Instant
+	localRoundTrip                   time.Duration
 }
 
 // Add narrows the estimate by sample, or restarts it if the peer's clock has stepped.
@@ -73,17 +73,17 @@ func (e *Estimate) Add(sample Sample) {
 	}
 	if e.minWidth == 0 || high-low < e.minWidth-Tolerance/2 {
 		// Any earlier samples included queueing delay.
-		e.floorCount, e.floorSince, e.localRoundTrip = 0, sample.SentAt, 0
+		e.watermarkCount, e.watermarkSince, e.localRoundTrip = 0, sample.SentAt, 0
 	}
 	if e.minWidth = min(cmp.Or(e.minWidth, high-low), high-low); high-low <= e.minWidth+Tolerance {
-		e.floorCount++
+		e.watermarkCount++
 	}
 	e.sampleCount++
 }
 
 // AddLocalRoundTrip records an exchange with any peer of this host's site.
 func (e *Estimate) AddLocalRoundTrip(sentAt fabric.Instant, roundTrip time.Duration) {
-	if sentAt < e.floorSince {
+	if sentAt < e.watermarkSince {
 		return
 	}
 	if e.localRoundTrip == 0 || roundTrip < e.localRoundTrip-Tolerance {
@@ -99,7 +99,7 @@ func (e *Estimate) HasLocalRoundTrip() bool { return e.localRoundTrip != 0 }
 // One that has become slower need not be, and a sample from before that delay fell includes more of it.
 func (e *Estimate) IsSteady() bool {
 	return e.HasLocalRoundTrip() && e.sentAt > e.localDelayFellAt &&
-		e.sampleCount >= initialSampleCount && e.floorCount >= initialSampleCount*3/4 && e.high-e.low <= e.minWidth+Tolerance/2
+		e.sampleCount >= initialSampleCount && e.watermarkCount >= initialSampleCount*3/4 && e.high-e.low <= e.minWidth+Tolerance/2
 }
 
 // Shift accounts for a step of the peer's clock.

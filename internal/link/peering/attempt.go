@@ -46,7 +46,7 @@ type Attempt struct {
 
 // WatchAttempt restarts an attempt that is slower than its path. The owner calls it at least once per
 // interval, before Advance. An error has closed attempt.Connection.
-func (d *Dialer) WatchAttempt(now fabric.Instant, attempt Attempt, interval time.Duration, allowance bfd.Allowance) error {
+func (d *Dialer) WatchAttempt(now fabric.Instant, attempt Attempt, interval time.Duration, gracePeriod bfd.GracePeriod) error {
 	m, connection := &d.monitor, attempt.Connection
 	steppedAt := m.steppedAt
 	switch {
@@ -60,16 +60,16 @@ func (d *Dialer) WatchAttempt(now fabric.Instant, attempt Attempt, interval time
 	default:
 		steppedAt = max(steppedAt, connection.EstablishedAt)
 	}
-	dueAt := steppedAt.Add(stepIntervals*interval<<min(m.restartCount/restartsPerDoubling, maxDoublings) + allowance.Slack)
-	isLate, isTesting := allowance.HasExpired(now, dueAt), now.Sub(m.requestedAt) < stepIntervals*interval
-	if !isLate && !isTesting || allowance.HasUnreadInput() {
+	dueAt := steppedAt.Add(stepIntervals*interval<<min(m.restartCount/restartsPerDoubling, maxDoublings) + gracePeriod.Slack)
+	isLate, isTesting := gracePeriod.HasExpired(now, dueAt), now.Sub(m.requestedAt) < stepIntervals*interval
+	if !isLate && !isTesting || gracePeriod.HasUnreadInput() {
 		return nil
 	}
 	if !isTesting {
 		m.testedSince = now
 	}
 	// A step that began before the path recovered need not wait for its timeout.
-	hasRecovered := m.answeredAt > steppedAt && m.unansweredFor >= stepIntervals*interval && allowance.HasExpired(now, m.answeredAt)
+	hasRecovered := m.answeredAt > steppedAt && m.unansweredFor >= stepIntervals*interval && gracePeriod.HasExpired(now, m.answeredAt)
 	if !hasRecovered && (!isLate || m.answeredAt < dueAt.Add(m.roundTrip)) {
 		if now.Sub(m.requestedAt) >= interval*3/4 {
 			m.requestedAt = now

@@ -50,7 +50,7 @@ func TestAttemptRestartsOnlyIfEchoesAreFaster(t *testing.T) {
 				dialer.ReceiveEchoReply(network.now, network.echoTokens[0])
 				network.echoTokens = network.echoTokens[1:]
 			}
-			if err := dialer.WatchAttempt(network.now, Attempt{Network: network, Self: 1}, testInterval, bfd.Allowance{}); err != nil {
+			if err := dialer.WatchAttempt(network.now, Attempt{Network: network, Self: 1}, testInterval, bfd.GracePeriod{}); err != nil {
 				t.Fatalf("%s: %v", name, err)
 			}
 			dialer.Advance(network.now, network, fabric.Endpoint{}, 0)

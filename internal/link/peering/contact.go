@@ -9,7 +9,7 @@ import (
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
-	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/recovery"
 )
 
 // A node that recovers may skip a peer only if no two-way path to it exists. A handshake shows that too late,
@@ -51,7 +51,7 @@ func matchContactDatagram(payload, template []byte) (number uint16, isMatch bool
 // Contact measures for how long a peer has been out of reach. The zero value has no evidence.
 type Contact struct {
 	probedAt fabric.Instant
-	silence  time.Duration
+	idleTime time.Duration
 	// unproven is the part of silence during which this node may itself have been cut off.
 	unproven time.Duration
 	// hasReplied means that the peer has answered since it was last silent, although no session works.
@@ -66,13 +66,13 @@ func GetSkipTimeout(interval, recoveryTimeout time.Duration) time.Duration {
 
 // Advance probes peer, and returns the evidence of its absence. The owner calls it at least once
 // per interval while it has no working session with peer.
-func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, interval, timeout time.Duration) readiness.Absence {
+func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, interval, timeout time.Duration) recovery.Absence {
 	timeout = GetSkipTimeout(interval, timeout)
 	if gap := now.Sub(c.probedAt); gap >= interval*3/4 {
 		if c.probedAt != 0 && gap <= maxProbeGapIntervals*interval {
-			c.silence = min(c.silence+gap, timeout)
+			c.idleTime = min(c.idleTime+gap, timeout)
 		} else {
-			c.silence = max(c.silence-gap, 0)
+			c.idleTime = max(c.idleTime-gap, 0)
 		}
 		c.probedAt = now
 		network.Send(node.LivenessChannel, peer, contactRequest)
@@ -80,31 +80,31 @@ func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.
 			c.exclusion.probePath(now, network, peer)
 		}
 	}
-	isSilent := c.silence >= c.unproven+lateFailureIntervals*interval
+	isSilent := c.idleTime >= c.unproven+lateFailureIntervals*interval
 	c.hasReplied, c.exclusion.isPrompt = c.hasReplied && !isSilent, c.exclusion.isPrompt && !isSilent
-	if c.exclusion.addElapsed(c.exclusion.takeElapsed(now, interval), timeout); c.silence == timeout {
+	if c.exclusion.addElapsed(c.exclusion.takeElapsed(now, interval), timeout); c.idleTime == timeout {
 		// A peer that returns after its skip is awaited again.
 		c.ResetExclusion()
 	}
-	return readiness.Absence{HasReplied: c.hasReplied, IsSilent: isSilent, Wait: timeout - c.silence}
+	return recovery.Absence{HasReplied: c.hasReplied, IsSilent: isSilent, Wait: timeout - c.idleTime}
 }
 
-// GetSilence returns the time for which the peer has answered no probe.
-func (c *Contact) GetSilence() time.Duration { return c.silence }
+// GetIdleTime returns the time for which the peer has answered no probe.
+func (c *Contact) GetIdleTime() time.Duration { return c.idleTime }
 
 // IsAnswered reports whether a reply has arrived since the last but one probe.
 func (c *Contact) IsAnswered(interval time.Duration) bool {
-	return c.hasReplied && c.silence <= 2*interval
+	return c.hasReplied && c.idleTime <= 2*interval
 }
 
-// LimitSilence follows a time in which this node may itself have been cut off. The peer must then miss further probes.
-func (c *Contact) LimitSilence(timeout time.Duration) {
-	c.silence = min(c.silence, timeout)
-	c.unproven = c.silence
+// LimitIdleTime follows a time in which this node may itself have been cut off. The peer must then miss further probes.
+func (c *Contact) LimitIdleTime(timeout time.Duration) {
+	c.idleTime = min(c.idleTime, timeout)
+	c.unproven = c.idleTime
 }
 
 // RecordExchange ends the silence, after a reply or an OPEN exchange. A path that exists only briefly may carry just one of them.
-func (c *Contact) RecordExchange() { c.silence, c.unproven, c.hasReplied = 0, 0, true }
+func (c *Contact) RecordExchange() { c.idleTime, c.unproven, c.hasReplied = 0, 0, true }
 
 // IsContactDatagram reports whether payload is for Receive.
 func IsContactDatagram(payload []byte) bool {

@@ -6,7 +6,7 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/tuning"
-	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/recovery"
 )
 
 // A peer can answer every contact probe and never deliver its records: a filter drops its TCP, each session
@@ -79,14 +79,14 @@ func (e *exclusionTimer) probePath(now fabric.Instant, network node.Network, pee
 }
 
 // RecordSession discards the evidence of absence. The owner calls it at least once per interval while it has a working session with the peer.
-func (c *Contact) RecordSession(now fabric.Instant, progress readiness.Progress, interval, timeout time.Duration) {
+func (c *Contact) RecordSession(now fabric.Instant, progress recovery.Progress, interval, timeout time.Duration) {
 	*c = Contact{exclusion: c.exclusion}
 	switch e := &c.exclusion; progress {
-	case readiness.Delivered:
+	case recovery.Delivered:
 		*e = exclusionTimer{}
-	case readiness.Transferring:
+	case recovery.Transferring:
 		e.sessionElapsed = min(e.sessionElapsed+e.takeElapsed(now, interval), GetSkipTimeout(interval, timeout))
-	case readiness.Unanswered:
+	case recovery.Unanswered:
 		// The peer may be reading a large store, whatever the path is like.
 		e.isPrompt = false
 		e.addElapsed(e.takeElapsed(now, interval), GetSkipTimeout(interval, timeout))

@@ -7,7 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
-	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/recovery"
 )
 
 const testRecoveryTimeout = 3 * time.Second
@@ -49,7 +49,7 @@ func (p *probedPath) probeFor(duration time.Duration) {
 	}
 }
 
-func (p *probedPath) keepSessionFor(duration time.Duration, progress readiness.Progress) {
+func (p *probedPath) keepSessionFor(duration time.Duration, progress recovery.Progress) {
 	for end := p.now.Add(duration); p.now < end; {
 		p.now = p.now.Add(testInterval)
 		p.contact.RecordSession(p.now, progress, testInterval, testRecoveryTimeout)
@@ -70,10 +70,10 @@ func TestPeerThatDeliversNothingIsExcluded(t *testing.T) {
 		"lossy path":  {probedPath{lossPeriod: 3}, probe, 10 * skipTimeout},
 		"each session closes": {probedPath{}, func(p *probedPath) {
 			p.probeFor(3 * testInterval)
-			p.keepSessionFor(300*time.Millisecond, readiness.Transferring)
+			p.keepSessionFor(300*time.Millisecond, recovery.Transferring)
 			p.contact.RecordClosure(testInterval, testRecoveryTimeout)
 		}, 2 * skipTimeout},
-		"session without an answer": {probedPath{}, func(p *probedPath) { p.keepSessionFor(testInterval, readiness.Unanswered) }, 10 * skipTimeout},
+		"session without an answer": {probedPath{}, func(p *probedPath) { p.keepSessionFor(testInterval, recovery.Unanswered) }, 10 * skipTimeout},
 	} {
 		p, startedAt := &test.path, fabric.Instant(time.Hour)
 		for p.now = startedAt; p.contact.GetExclusion() == NotExcluded && p.now.Sub(startedAt) < time.Minute; {
@@ -82,10 +82,10 @@ func TestPeerThatDeliversNothingIsExcluded(t *testing.T) {
 		if elapsed := p.now.Sub(startedAt); elapsed < test.expected || elapsed > test.expected+time.Second {
 			t.Errorf("%s: the exclusion took %v, expected %v", name, elapsed, test.expected)
 		}
-		if p.keepSessionFor(time.Second, readiness.Transferring); p.contact.GetExclusion() == NotExcluded {
+		if p.keepSessionFor(time.Second, recovery.Transferring); p.contact.GetExclusion() == NotExcluded {
 			t.Errorf("%s: a session that has delivered nothing has ended the exclusion", name)
 		}
-		if p.keepSessionFor(testInterval, readiness.Delivered); p.contact.GetExclusion() != NotExcluded {
+		if p.keepSessionFor(testInterval, recovery.Delivered); p.contact.GetExclusion() != NotExcluded {
 			t.Errorf("%s: the peer is excluded after its delivery", name)
 		}
 	}
@@ -95,7 +95,7 @@ func TestLongTransferIsNotExcluded(t *testing.T) {
 	t.Parallel()
 	p := &probedPath{now: fabric.Instant(time.Hour)}
 	p.probeFor(time.Second)
-	p.keepSessionFor(10*time.Minute, readiness.Transferring)
+	p.keepSessionFor(10*time.Minute, recovery.Transferring)
 	p.contact.RecordClosure(testInterval, testRecoveryTimeout)
 	if p.probeFor(time.Second); p.contact.GetExclusion() != NotExcluded {
 		t.Error("the peer is excluded after one session has closed during its transfer")

@@ -59,7 +59,7 @@ type lagMonitor struct {
 	// roundTrip is the shortest since BFD last failed, which a large rise of the delay causes, or zero.
 	roundTrip time.Duration
 	level     Lag
-	// hasExpired means that expiresAt has passed, after every allowance.
+	// hasExpired means that expiresAt has passed, after every grace period.
 	hasExpired bool
 }
 
@@ -98,7 +98,7 @@ func (m *lagMonitor) recordRoundTrip(sample time.Duration) {
 
 // isStalled reports whether bytes have been outstanding for stallIntervals and over a round trip without any progress, or
 // wait behind bytes that were sent on a much slower path.
-func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) bool {
+func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, gracePeriod bfd.GracePeriod) bool {
 	// Without any loss, a sender whose congestion window is full, as in slow start, pauses for a round trip.
 	timeout := max(stallIntervals*interval, m.path.roundTrip+interval)
 	switch {
@@ -109,23 +109,23 @@ func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allow
 	case m.path.isSlow(now) && !m.loss.isHeavy():
 		timeout = max(timeout, slowStallIntervals*interval)
 	}
-	return m.stalledAt != 0 && now >= m.extendedUntil && !allowance.HasUnreadInput() && allowance.HasExpired(now, m.stalledAt.Add(timeout))
+	return m.stalledAt != 0 && now >= m.extendedUntil && !gracePeriod.HasUnreadInput() && gracePeriod.HasExpired(now, m.stalledAt.Add(timeout))
 }
 
 // shouldTimePath reports whether the session may soon stall. A slow host cannot measure a round trip.
-func (m *lagMonitor) shouldTimePath(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) bool {
-	return m.stalledAt != 0 && now.Sub(m.stalledAt) >= interval/2 && !m.isBulk && allowance.Slack == 0
+func (m *lagMonitor) shouldTimePath(now fabric.Instant, interval time.Duration, gracePeriod bfd.GracePeriod) bool {
+	return m.stalledAt != 0 && now.Sub(m.stalledAt) >= interval/2 && !m.isBulk && gracePeriod.Slack == 0
 }
 
-// advance updates level and returns the next deadline. A slow host gets the allowance of BFD.
-func (m *lagMonitor) advance(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) fabric.Instant {
-	m.extendedUntil = max(m.extendedUntil, allowance.Until)
-	deadline := max(m.expiresAt.Add(allowance.Slack), m.extendedUntil)
-	isBehind := m.roundTrip > maxRoundTripIntervals*interval+allowance.Slack
+// advance updates level and returns the next deadline. A slow host gets the grace period of BFD.
+func (m *lagMonitor) advance(now fabric.Instant, interval time.Duration, gracePeriod bfd.GracePeriod) fabric.Instant {
+	m.extendedUntil = max(m.extendedUntil, gracePeriod.Until)
+	deadline := max(m.expiresAt.Add(gracePeriod.Slack), m.extendedUntil)
+	isBehind := m.roundTrip > maxRoundTripIntervals*interval+gracePeriod.Slack
 	switch m.hasExpired = false; {
 	case now < deadline:
-	case allowance.HasUnreadInput() || allowance.ShouldDefer(now, deadline):
-		deadline = allowance.GetReviewAt(now, deadline)
+	case gracePeriod.HasUnreadInput() || gracePeriod.ShouldDefer(now, deadline):
+		deadline = gracePeriod.GetReviewAt(now, deadline)
 	default:
 		isBehind, m.hasExpired, deadline = true, true, fabric.Never
 	}

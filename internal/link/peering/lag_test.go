@@ -13,7 +13,7 @@ const testInterval = 50 * time.Millisecond
 
 // runMonitor sends one BFD packet and 10 bytes per interval. getReceivedCount returns how many of
 // the intervals' bytes have arrived at a step. The offsets wrap around during the run.
-func runMonitor(stepCount int, allowance bfd.Allowance, getReceivedCount func(step int) int) (laggingSteps, stalledSteps []int) {
+func runMonitor(stepCount int, gracePeriod bfd.GracePeriod, getReceivedCount func(step int) int) (laggingSteps, stalledSteps []int) {
 	const firstOffset = streamOffset(math.MaxUint32 - 25)
 	now := fabric.Instant(time.Second)
 	monitor, received := lagMonitor{expiresAt: now.Add(testInterval)}, firstOffset
@@ -23,10 +23,10 @@ func runMonitor(stepCount int, allowance bfd.Allowance, getReceivedCount func(st
 			monitor.recordProgress(received)
 		}
 		monitor.recordPacket(now, trailer{written: firstOffset + streamOffset(10*step), number: datagramNumber(step)}, received, now.Add(bfd.DetectMultiplier*testInterval))
-		if monitor.advance(now, testInterval, allowance); monitor.level != NoLag {
+		if monitor.advance(now, testInterval, gracePeriod); monitor.level != NoLag {
 			laggingSteps = append(laggingSteps, step)
 		}
-		if monitor.isStalled(now, testInterval, allowance) {
+		if monitor.isStalled(now, testInterval, gracePeriod) {
 			stalledSteps = append(stalledSteps, step)
 		}
 		now = now.Add(testInterval)
@@ -56,7 +56,7 @@ func TestLagMonitor(t *testing.T) {
 		"backoff on a slow host":  {getReceivedCount: stallUntil(14), slack: time.Second},
 		"late, but with progress": {getReceivedCount: func(step int) int { return step / 2 }, laggingCount: 95, stalledCount: 0},
 	} {
-		lagging, stalled := runMonitor(100, bfd.Allowance{Slack: test.slack}, test.getReceivedCount)
+		lagging, stalled := runMonitor(100, bfd.GracePeriod{Slack: test.slack}, test.getReceivedCount)
 		if len(lagging) != test.laggingCount || len(stalled) != test.stalledCount {
 			t.Errorf("%s: lagging at steps %v and stalled at %v, expected %d and %d steps", name, lagging, stalled, test.laggingCount, test.stalledCount)
 		}
@@ -71,7 +71,7 @@ func TestShortestRoundTripDecidesLag(t *testing.T) {
 		expected  Lag
 	}{{300 * time.Millisecond, CurrentLag}, {80 * time.Millisecond, RecentLag}, {time.Second, RecentLag}} {
 		monitor.recordRoundTrip(sample.roundTrip)
-		if monitor.advance(1, testInterval, bfd.Allowance{}); monitor.level != sample.expected {
+		if monitor.advance(1, testInterval, bfd.GracePeriod{}); monitor.level != sample.expected {
 			t.Errorf("level is %d after a round trip of %v, expected %d", monitor.level, sample.roundTrip, sample.expected)
 		}
 	}
@@ -95,7 +95,7 @@ func TestStalledBulkIsClosedEarlyOnlyOnLossyPath(t *testing.T) {
 				// The numbers wrap around during the run.
 				monitor.recordPacket(now, trailer{written: 2 * minBulkSize, number: datagramNumber(250 + step)}, 0, now.Add(time.Second))
 			}
-			if monitor.isStalled(now, testInterval, bfd.Allowance{}) {
+			if monitor.isStalled(now, testInterval, bfd.GracePeriod{}) {
 				break
 			}
 		}
@@ -126,10 +126,10 @@ func TestStallTimeoutIsLongerOnSlowPathWithLightLoss(t *testing.T) {
 			if now.Sub(monitor.path.polledAt) == test.roundTrip {
 				monitor.path.finishExchange(now, testInterval)
 			}
-			if monitor.shouldTimePath(now, testInterval, bfd.Allowance{}) {
+			if monitor.shouldTimePath(now, testInterval, bfd.GracePeriod{}) {
 				monitor.path.startExchange(now, testInterval)
 			}
-			if monitor.isStalled(now, testInterval, bfd.Allowance{}) {
+			if monitor.isStalled(now, testInterval, bfd.GracePeriod{}) {
 				break
 			}
 		}
@@ -149,7 +149,7 @@ func TestStreamBehindFallenDelayStallsDespiteProgress(t *testing.T) {
 			t.Errorf("a datagram that %d others have overtaken counts as the latest", overtakenCount)
 		}
 		monitor.recordProgress(20)
-		if isStalled := monitor.isStalled(now.Add(testInterval), testInterval, bfd.Allowance{}); isStalled != expected {
+		if isStalled := monitor.isStalled(now.Add(testInterval), testInterval, bfd.GracePeriod{}); isStalled != expected {
 			t.Errorf("isStalled is %t with an overtakenCount of %d, expected %t", isStalled, overtakenCount, expected)
 		}
 	}
@@ -211,7 +211,7 @@ func TestStallTimeoutExceedsRoundTrip(t *testing.T) {
 		p.lag.path.finishExchange(now.Add(10*ms), testInterval)
 		p.lag.recordPacket(stalledAt, trailer{written: 1}, 0, stalledAt.Add(time.Second))
 		for _, elapsed := range []time.Duration{test.expected - ms, test.expected} {
-			if isStalled := p.lag.isStalled(stalledAt.Add(elapsed), testInterval, bfd.Allowance{}); isStalled != (elapsed == test.expected) {
+			if isStalled := p.lag.isStalled(stalledAt.Add(elapsed), testInterval, bfd.GracePeriod{}); isStalled != (elapsed == test.expected) {
 				t.Errorf("%s: isStalled is %t after %v, expected a timeout of %v", name, isStalled, elapsed, test.expected)
 			}
 		}

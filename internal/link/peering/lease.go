@@ -49,7 +49,7 @@ type LeaseFields struct {
 
 // Lease is one end's state in one session.
 type Lease struct {
-	duration, maxSilence time.Duration
+	duration, maxIdleTime time.Duration
 	// receivedAt is the arrival of the latest packet, and resumedAt that of the first one after an interruption.
 	receivedAt, resumedAt fabric.Instant
 	isInterrupted         bool
@@ -75,7 +75,7 @@ func NewLease(interval time.Duration) (l Lease) {
 }
 
 func (l *Lease) setInterval(interval time.Duration) {
-	l.duration, l.maxSilence = max(minLeaseDuration, leaseIntervals*interval), leaseIntervals*interval
+	l.duration, l.maxIdleTime = max(minLeaseDuration, leaseIntervals*interval), leaseIntervals*interval
 }
 
 // SetEpoch records the switch's current epoch.
@@ -106,7 +106,7 @@ func (l *Lease) ReceiveFields(now fabric.Instant, fields LeaseFields) {
 func (l *Lease) Interrupt() { l.isInterrupted = true }
 
 func (l *Lease) hasInterruption(now fabric.Instant) bool {
-	return l.isInterrupted || l.receivedAt != 0 && now.Sub(l.receivedAt) >= l.maxSilence
+	return l.isInterrupted || l.receivedAt != 0 && now.Sub(l.receivedAt) >= l.maxIdleTime
 }
 
 // IsRecent reports whether an exchange that began at startedAt is within the lease, and spans no interruption.
@@ -122,7 +122,7 @@ func (l *Lease) HasRecentExchange(now fabric.Instant) bool { return l.IsRecent(n
 
 // IsAnswered reports whether the peer still answers this end's packets, however late. It ends before BFD detects a failure.
 func (l *Lease) IsAnswered(now fabric.Instant) bool {
-	return l.renewedAt != 0 && now.Sub(l.renewedAt) < l.maxSilence*bfd.DetectMultiplier/leaseIntervals
+	return l.renewedAt != 0 && now.Sub(l.renewedAt) < l.maxIdleTime*bfd.DetectMultiplier/leaseIntervals
 }
 
 // GetMessage returns what a switch sends ahead of its routes.

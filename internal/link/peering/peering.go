@@ -134,8 +134,8 @@ func (p *Peering) IsOverdue(now fabric.Instant) bool {
 	return p.lag.hasExpired && now.Sub(p.heardAt) >= bfd.DetectMultiplier*p.interval
 }
 
-// GetSilenceDeadline returns when IsOverdue becomes true without further input, on an idle host.
-func (p *Peering) GetSilenceDeadline() fabric.Instant {
+// GetIdleDeadline returns when IsOverdue becomes true without further input, on an idle host.
+func (p *Peering) GetIdleDeadline() fabric.Instant {
 	return max(p.lag.expiresAt, p.heardAt.Add(bfd.DetectMultiplier*p.interval))
 }
 
@@ -165,7 +165,7 @@ func (p *Peering) Fail(code bgp.ErrorCode, format string, arguments ...any) erro
 // RunTimers returns the next deadline. The first BFD packet
 // waits for isInPhase, so that a node can send all of its packets in one wake-up. An error has
 // closed the connection.
-func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase bool) (fabric.Instant, error) {
+func (p *Peering) RunTimers(now fabric.Instant, gracePeriod bfd.GracePeriod, isInPhase bool) (fabric.Instant, error) {
 	if p.IsSuspended() || p.IsStarted() && now.Sub(p.timersRunAt) > maxProbeGapIntervals*p.interval {
 		// The peer or this process may be paused. testTransport ends a session whose path is broken.
 		p.RestartHoldTimer(now)
@@ -178,21 +178,21 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	if p.bfd.GetRemoteState() == bfd.AdminDown && p.peerDiscriminator != 0 {
 		return deadline, p.Fail(bgp.CeaseReset, "the peer has closed the session by BFD")
 	}
-	p.bfd.Allow(now, allowance)
+	p.bfd.Allow(now, gracePeriod)
 	p.applyTransition(now, p.bfd.Expire(now))
-	if p.IsSuspended() && !p.bfd.IsUp() && !p.testTransport(now, allowance) {
+	if p.IsSuspended() && !p.bfd.IsUp() && !p.testTransport(now, gracePeriod) {
 		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD has been down for %v, and the peer's TCP acknowledges nothing", now.Sub(p.suspension.startedAt))
 	}
-	if !p.hasBeenUp && allowance.HasExpired(now, min(p.heardAt.Add(p.GetDetectionTime()), p.EstablishedAt.Add(maxHandshakeIntervals*p.interval))) {
+	if !p.hasBeenUp && gracePeriod.HasExpired(now, min(p.heardAt.Add(p.GetDetectionTime()), p.EstablishedAt.Add(maxHandshakeIntervals*p.interval))) {
 		p.applyTransition(now, bfd.Failed)
 	}
-	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {
+	if deadline = min(deadline, p.lag.advance(now, p.interval, gracePeriod)); p.lag.isStalled(now, p.interval, gracePeriod) {
 		// The NOTIFICATION may be as late as the stream.
 		p.bfd.SetAdminDown(true)
 		p.sendBFD(now)
 		return deadline, p.Fail(bgp.CeaseReset, "BFD packets arrive, but the stream has been behind them for %v", now.Sub(p.lag.stalledAt))
 	}
-	if p.lag.shouldTimePath(now, p.interval, allowance) && p.lag.path.startExchange(now, p.interval) {
+	if p.lag.shouldTimePath(now, p.interval, gracePeriod) && p.lag.path.startExchange(now, p.interval) {
 		p.bfd.RequestFinal()
 	}
 	if p.requestResumption(); p.bfd.ShouldSend(now) {

@@ -29,14 +29,14 @@ func (p *Peering) IsSuspended() bool { return p.suspension.startedAt != 0 }
 
 // testTransport reports whether a session with BFD down is worth keeping. The kernel of a paused process
 // acknowledges, so TCP has no backoff that would outlast the pause. After a broken path a new connection is faster.
-func (p *Peering) testTransport(now fabric.Instant, allowance bfd.Allowance) bool {
+func (p *Peering) testTransport(now fabric.Instant, gracePeriod bfd.GracePeriod) bool {
 	s := &p.suspension
 	dueAt := max(s.startedAt, s.testedAt).Add(maxSuspensionIntervals * p.interval)
 	switch {
 	case !s.hasProbed && now >= dueAt.Add(-tuning.MaxRoundTrip):
 		s.hasProbed = true
 		p.SendKeepalive(now)
-	case s.hasProbed && allowance.HasExpired(now, dueAt):
+	case s.hasProbed && gracePeriod.HasExpired(now, dueAt):
 		s.testedAt, s.hasProbed = now, false
 		return p.network.IsAcknowledged(p.Connection)
 	}

@@ -51,9 +51,9 @@ type answerSource struct {
 	segment *Table
 	// changes yields its latest changes, newest first. It may be nil.
 	changes iter.Seq[table.Change]
-	// suspectBelow is the floor if the table is behind it, and else zero. Its old records are sent as wire.Suspects with origin.
-	suspectBelow fabric.Timestamp
-	origin       wire.Origin
+	// unverifiedBelow is the watermark if the table is behind it, and else zero. Its old records are sent as wire.UnverifiedRecords with origin.
+	unverifiedBelow fabric.Timestamp
+	origin          wire.Origin
 	// isPartial means that the answer may lack a record of the last offer. It then describes an empty table.
 	isPartial bool
 }
@@ -93,10 +93,10 @@ func (l *link) selectQueue(highest priority) *[]transfer {
 
 // chunk collects about one UPDATE of answers.
 type chunk struct {
-	addresses []fabric.Address
-	suspects  []wire.Suspects
-	bindings  []fabric.Binding
-	complete  wire.SegmentsComplete
+	addresses         []fabric.Address
+	unverifiedRecords []wire.UnverifiedRecords
+	bindings          []fabric.Binding
+	complete          wire.SegmentsComplete
 	// cost is the work besides addresses, in records.
 	cost int
 }
@@ -116,8 +116,8 @@ func (l *link) sendChunk(queue *[]transfer, c *chunk, getSource func(fabric.VNI)
 	if l.sendCopy(c.addresses); len(c.bindings) > 0 {
 		l.transport.Send(&wire.Bindings{IsBulk: true, Records: c.bindings})
 	}
-	for index := range c.suspects {
-		l.transport.Send(&c.suspects[index])
+	for index := range c.unverifiedRecords {
+		l.transport.Send(&c.unverifiedRecords[index])
 	}
 	if len(c.complete.Segments) > 0 {
 		l.transport.Send(&c.complete)
@@ -145,12 +145,12 @@ func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
 		c.bindings, visitedCount, isDone = t.bindings.AppendNext(s.Bindings, c.bindings, max(chunkSize-c.cost, 1))
 		c.cost += visitedCount
 	}
-	if floor := source.suspectBelow; floor != 0 {
-		suspects := wire.Suspects{Origin: source.origin}
-		c.addresses, suspects.Addresses = splitRecords(c.addresses, firstAddress, floor, isOldAddress)
-		c.bindings, suspects.Bindings = splitRecords(c.bindings, firstBinding, floor, isOldBinding)
-		if c.cost += len(suspects.Addresses); !suspects.IsEmpty() {
-			c.suspects = append(c.suspects, suspects)
+	if watermark := source.unverifiedBelow; watermark != 0 {
+		unverifiedRecords := wire.UnverifiedRecords{Origin: source.origin}
+		c.addresses, unverifiedRecords.Addresses = splitRecords(c.addresses, firstAddress, watermark, isOldAddress)
+		c.bindings, unverifiedRecords.Bindings = splitRecords(c.bindings, firstBinding, watermark, isOldBinding)
+		if c.cost += len(unverifiedRecords.Addresses); !unverifiedRecords.IsEmpty() {
+			c.unverifiedRecords = append(c.unverifiedRecords, unverifiedRecords)
 		}
 	}
 	if isDone && source.isPartial {
@@ -162,10 +162,10 @@ func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
 }
 
 // splitRecords moves the old ones of records, from the index first on, into a new list.
-func splitRecords[R any](records []R, first int, floor fabric.Timestamp, isOld func(*R, fabric.Timestamp) bool) (remaining, old []R) {
+func splitRecords[R any](records []R, first int, watermark fabric.Timestamp, isOld func(*R, fabric.Timestamp) bool) (remaining, old []R) {
 	remaining = records[:first]
 	for index := first; index < len(records); index++ {
-		if isOld(&records[index], floor) {
+		if isOld(&records[index], watermark) {
 			old = append(old, records[index])
 		} else {
 			remaining = append(remaining, records[index])

@@ -50,17 +50,17 @@ type feedMask uint64
 
 // Client is a switch's replica.
 type Client struct {
-	config ClientConfig
-	host   ClientHost
-	feeds  []*Feed
-	floor  fabric.Timestamp
+	config    ClientConfig
+	host      ClientHost
+	feeds     []*Feed
+	watermark fabric.Timestamp
 	// staged holds the imports that wait for a whole copy. Those of changed, or all with isReviewDue, may be ready to ask or commit.
 	staged, changed []*Import
 	isReviewDue     bool
 	// unasked holds the imports that wait for room in a JoinWindow.
 	unasked []*Import
 	joins   joinCache
-	// reviewAt is when the imports that await verdicts are reviewed, or zero.
+	// reviewAt is when the imports that await decisions are reviewed, or zero.
 	reviewAt     fabric.Instant
 	verification verification
 	// joiningCount counts the imports that are not complete.
@@ -107,7 +107,7 @@ func (c *Client) Join(imported *Import, vni fabric.VNI) (isComplete bool) {
 		c.startStaging(imported)
 		return false
 	}
-	imported.history = imported.skipTo(c.floor)
+	imported.history = imported.skipTo(c.watermark)
 	for _, f := range c.feeds {
 		imported.subscribed, imported.confirmed, imported.history = imported.subscribed|f.bit, imported.confirmed|f.bit, c.joins.get(imported.history, f.history)
 	}
@@ -120,7 +120,7 @@ func (c *Client) Leave(imported *Import) bool {
 	if imported.staging != nil || slices.ContainsFunc(c.feeds, func(f *Feed) bool { return !f.isIntroduced || f.isSuspended }) {
 		return false
 	}
-	unproven := ^imported.confirmed | c.pending.getOwed(imported.VNI())
+	unproven := ^imported.confirmed | c.pending.getPending(imported.VNI())
 	isReady := true
 	for _, f := range c.feeds {
 		if _, isPulling := f.pulls[imported.VNI()]; isPulling {
@@ -208,18 +208,18 @@ func (c *Client) listSortedImports() []*Import {
 	return slices.SortedFunc(c.host.ListImports(), func(left, right *Import) int { return cmp.Compare(left.VNI(), right.VNI()) })
 }
 
-// GetFloor returns the highest collection floor that any reflector has stated.
-func (c *Client) GetFloor() fabric.Timestamp { return c.floor }
+// GetWatermark returns the highest collection watermark that any reflector has stated.
+func (c *Client) GetWatermark() fabric.Timestamp { return c.watermark }
 
-func (c *Client) isBehind(imported *Import) bool { return imported.verifiedAt < c.floor }
+func (c *Client) isBehind(imported *Import) bool { return imported.verifiedAt < c.watermark }
 
-// mergeFloor starts to replace the old records of each import that has missed a collection.
-func (c *Client) mergeFloor(floor fabric.Timestamp) {
-	if floor <= c.floor {
+// mergeWatermark starts to replace the old records of each import that has missed a collection.
+func (c *Client) mergeWatermark(watermark fabric.Timestamp) {
+	if watermark <= c.watermark {
 		return
 	}
-	c.floor = floor
-	c.left.deleteFunc(func(kept *leftTable) bool { return kept.verifiedAt < floor })
+	c.watermark = watermark
+	c.left.deleteFunc(func(kept *leftTable) bool { return kept.verifiedAt < watermark })
 	for _, imported := range c.staged {
 		if c.hasOldContribution(imported) {
 			c.restartStaging(imported)
@@ -233,7 +233,7 @@ func (c *Client) mergeFloor(floor fabric.Timestamp) {
 	}
 	slices.SortFunc(behind, func(left, right *Import) int { return cmp.Compare(left.VNI(), right.VNI()) })
 	for _, imported := range behind {
-		// Only the answer to a request has the old records as suspects, and a pending one may be the only copy.
+		// Only the answer to a request has the old records as unverified records, and a pending one may be the only copy.
 		c.revokeConfirmations(imported, ^feedMask(0))
 		c.startStaging(imported)
 	}
@@ -241,10 +241,10 @@ func (c *Client) mergeFloor(floor fabric.Timestamp) {
 
 // HasTombstonesDue reports whether CollectTombstones has work.
 func (c *Client) HasTombstonesDue() bool {
-	return c.collection.floor < c.floor || len(c.collection.remaining) > 0
+	return c.collection.watermark < c.watermark || len(c.collection.remaining) > 0
 }
 
-// CollectTombstones runs one step of deleting the tombstones below the floor.
+// CollectTombstones runs one step of deleting the tombstones below the watermark.
 func (c *Client) CollectTombstones() {
 	listVNIs := func() (vnis []fabric.VNI) {
 		for _, imported := range c.listSortedImports() {
@@ -252,21 +252,21 @@ func (c *Client) CollectTombstones() {
 		}
 		return vnis
 	}
-	c.collection.advance(c.floor, c.config.Parameters.CollectionBudget, listVNIs, func(vni fabric.VNI) int {
-		return c.collectSegment(vni, c.collection.floor)
+	c.collection.advance(c.watermark, c.config.Parameters.CollectionBudget, listVNIs, func(vni fabric.VNI) int {
+		return c.collectSegment(vni, c.collection.watermark)
 	})
 }
 
 // collectSegment returns the size of the table that it has scanned.
-func (c *Client) collectSegment(vni fabric.VNI, floor fabric.Timestamp) (cost int) {
+func (c *Client) collectSegment(vni fabric.VNI, watermark fabric.Timestamp) (cost int) {
 	imported := c.host.FindImport(vni)
 	if imported == nil || c.isBehind(imported) {
 		// A table that is behind may have the only tombstone of an address that the reflectors have restored.
 		return 0
 	}
 	cost = getScanCost(&imported.Segment)
-	imported.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(floor) })
-	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool { return imported.IsBindingCollectable(record, floor) })
+	imported.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(watermark) })
+	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool { return imported.IsBindingCollectable(record, watermark) })
 	return cost
 }
 

@@ -15,9 +15,9 @@ import (
 
 // addPending follows the merge of record, which f has sent.
 func (f *Feed) addPending(imported *Import, record *fabric.Address) {
-	c, owed := f.client, imported.subscribed&^f.bit
-	if c.pending.replace(record, owed); c.config.Racks.Contains(record.Rack) {
-		c.queueImport(imported, owed)
+	c, pendingFeeds := f.client, imported.subscribed&^f.bit
+	if c.pending.replace(record, pendingFeeds); c.config.Racks.Contains(record.Rack) {
+		c.queueImport(imported, pendingFeeds)
 	}
 	for c.pending.count > c.config.Parameters.MaxPendingCount {
 		c.revokeSlowestFeeds()
@@ -29,7 +29,7 @@ func (c *Client) revokeSlowestFeeds() {
 	var slowest feedMask
 	for index := range c.pending.changes {
 		change := &c.pending.changes[index]
-		if slowest = cmp.Or(slowest, change.owed); change.owed&slowest != 0 {
+		if slowest = cmp.Or(slowest, change.pendingFeeds); change.pendingFeeds&slowest != 0 {
 			c.revokeConfirmations(c.host.FindImport(change.record.VNI), slowest)
 		}
 	}
@@ -48,7 +48,7 @@ func (c *Client) setConfirmed(imported *Import, mask feedMask, isConfirmed bool)
 		imported.confirmed, imported.offered = imported.confirmed|mask, imported.offered&^mask
 	}
 	for change := range c.pending.listChanges(imported.VNI()) {
-		if change.owed&mask != 0 {
+		if change.pendingFeeds&mask != 0 {
 			imported.offered &^= mask
 			c.pending.settle(change, mask)
 		}
@@ -90,7 +90,7 @@ func (f *Feed) queueAllImports() {
 		}
 	}
 	for index := range f.client.pending.changes {
-		if change := &f.client.pending.changes[index]; change.owed&^change.sent&f.bit != 0 {
+		if change := &f.client.pending.changes[index]; change.pendingFeeds&^change.sent&f.bit != 0 {
 			f.client.queueImport(f.client.host.FindImport(change.record.VNI), f.bit)
 		}
 	}
@@ -106,7 +106,7 @@ func (f *Feed) Flush() {
 	if !f.isIntroduced || f.isSuspended {
 		return
 	}
-	if f.stateFloor(); len(f.left) > 0 {
+	if f.stateWatermark(); len(f.left) > 0 {
 		f.transport.Send(&wire.Unsubscribe{VNIs: f.left})
 		f.left = nil
 	}
@@ -125,10 +125,10 @@ func (f *Feed) Flush() {
 
 func (f *Feed) isMarkerDue() bool { return len(f.markerIDs) > 0 && f.client.verification.endAt == 0 }
 
-func (f *Feed) stateFloor() {
-	if floor := f.client.floor; floor != f.statedFloor {
-		f.statedFloor = floor
-		f.transport.Send(&wire.Progress{Floor: floor})
+func (f *Feed) stateWatermark() {
+	if watermark := f.client.watermark; watermark != f.statedWatermark {
+		f.statedWatermark = watermark
+		f.transport.Send(&wire.Progress{Watermark: watermark})
 	}
 }
 
@@ -145,7 +145,7 @@ func (f *Feed) sendCopies(isFlush bool) {
 			continue
 		}
 		for change := range c.pending.listChanges(imported.VNI()) {
-			if change.owed&^change.sent&f.bit == 0 || !isFlush && !c.config.Racks.Contains(change.record.Rack) {
+			if change.pendingFeeds&^change.sent&f.bit == 0 || !isFlush && !c.config.Racks.Contains(change.record.Rack) {
 				continue
 			}
 			change.sent |= f.bit
@@ -175,12 +175,12 @@ func (f *Feed) HasRequests() bool { return f.countTransfers() > 0 && !f.isSuspen
 // SendAnswers sends about one UPDATE, and returns its cost in records.
 func (f *Feed) SendAnswers() (cost int) {
 	c, queue := f.client, f.selectQueue(provenJoinPriority)
-	f.stateFloor()
+	f.stateWatermark()
 	_, cost = f.sendChunk(queue, &c.chunk, func(vni fabric.VNI) (source answerSource) {
 		if imported := c.host.FindImport(vni); imported == nil || !imported.isComplete {
 			source = answerSource{segment: c.left.find(vni), isPartial: true}
 		} else if source = (answerSource{segment: &imported.Table, isPartial: imported.unswept&f.bit == 0}); c.isBehind(imported) {
-			source.suspectBelow, source.origin, source.isPartial = c.floor, imported.getOrigin(), true
+			source.unverifiedBelow, source.origin, source.isPartial = c.watermark, imported.getOrigin(), true
 		}
 		return source
 	})

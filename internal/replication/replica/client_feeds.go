@@ -6,7 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/recovery"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -29,7 +29,7 @@ type Feed struct {
 	// addedAt is the switch's start, or the later configuration of this reflector. It was no party to earlier leaves.
 	addedAt fabric.Instant
 	rank    Rank
-	// isSilent and isSkipped are from the last readiness.Absence. wasSkipped is isSkipped when the switch first became complete.
+	// isSilent and isSkipped are from the last recovery.Absence. wasSkipped is isSkipped when the switch first became complete.
 	isSilent, isSkipped, wasSkipped bool
 	// hasRestarted means that the reflector has recovered since the switch's start.
 	hasRestarted bool
@@ -42,8 +42,8 @@ type Feed struct {
 
 // feedSession is the part of a Feed that ends with its session.
 type feedSession struct {
-	readiness   wire.Readiness
-	statedFloor fabric.Timestamp
+	readiness       wire.Readiness
+	statedWatermark fabric.Timestamp
 	// left holds the tenant segments to unsubscribe from, and markerIDs the markers to answer.
 	left      []fabric.VNI
 	markerIDs []uint64
@@ -92,8 +92,8 @@ func (f *Feed) OpenSession(now fabric.Instant, transport Transport) {
 	if slices.Sort(follow.VNIs); len(follow.VNIs) > 0 {
 		transport.Send(&follow)
 	}
-	f.transport, f.statedFloor = transport, c.floor
-	transport.Send(&wire.Introduction{Incarnation: c.getIncarnation(), Uptime: now.Sub(f.addedAt), Floor: c.floor, Cursor: f.cursor})
+	f.transport, f.statedWatermark = transport, c.watermark
+	transport.Send(&wire.Introduction{Incarnation: c.getIncarnation(), Uptime: now.Sub(f.addedAt), Watermark: c.watermark, Cursor: f.cursor})
 }
 
 // CloseSession keeps the cursor and the unfinished reconciliations.
@@ -129,21 +129,21 @@ func (f *Feed) SetSuspended(isSuspended bool) {
 }
 
 // SetAbsence records what the probes show of the reflector. evidence is zero while its session works, unless it is excluded.
-func (f *Feed) SetAbsence(evidence readiness.Absence) {
+func (f *Feed) SetAbsence(evidence recovery.Absence) {
 	if evidence.IsSilent != f.isSilent || evidence.IsSkipped() != f.isSkipped {
 		f.isSilent, f.isSkipped, f.client.isReviewDue = evidence.IsSilent, evidence.IsSkipped(), true
 	}
 }
 
 // GetProgress returns what the working session has contributed to the switch's table.
-func (f *Feed) GetProgress() readiness.Progress {
+func (f *Feed) GetProgress() recovery.Progress {
 	switch {
 	case f.IsSynchronized():
-		return readiness.Delivered
+		return recovery.Delivered
 	case !f.readiness.IsComplete && slices.ContainsFunc(f.client.feeds, (*Feed).isAnswering):
-		return readiness.Unanswered
+		return recovery.Unanswered
 	}
-	return readiness.Transferring
+	return recovery.Transferring
 }
 
 // IsSkipped reports whether the last evidence of SetAbsence skips the reflector.
@@ -200,7 +200,7 @@ func (f *Feed) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 	case *wire.Introduction:
 		return true, f.receiveIntroduction(message)
 	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.Readiness,
-		*wire.Gaps, *wire.Suspects, *wire.Denial:
+		*wire.Gaps, *wire.UnverifiedRecords, *wire.Denial:
 		if !f.isIntroduced {
 			return true, ErrNotIntroduced
 		}
@@ -231,7 +231,7 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 		f.receiveProgress(message)
 	case *wire.Gaps:
 		f.statedGaps = message.Gaps
-	case *wire.Suspects:
+	case *wire.UnverifiedRecords:
 		f.answerInquiry(now, message)
 	case *wire.Denial:
 		f.client.receiveDenial(now, message)
@@ -307,24 +307,24 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 		}
 	}
 	f.client.isReviewDue = true
-	f.client.mergeFloor(introduction.Floor)
+	f.client.mergeWatermark(introduction.Watermark)
 	return nil
 }
 
 func (f *Feed) receiveProgress(progress *wire.Progress) {
 	c, hasRisen := f.client, progress.VerifiedAt > f.verifiedAt
 	if f.recordProgress(progress); hasRisen {
-		// The stream has carried the tombstones that its previous floor had not collected.
+		// The stream has carried the tombstones that its previous watermark had not collected.
 		for imported := range c.host.ListImports() {
-			if _, isPulling := f.pulls[imported.VNI()]; imported.subscribed&f.bit != 0 && imported.isComplete && !isPulling && imported.verifiedAt >= max(c.floor, f.floor) {
+			if _, isPulling := f.pulls[imported.VNI()]; imported.subscribed&f.bit != 0 && imported.isComplete && !isPulling && imported.verifiedAt >= max(c.watermark, f.watermark) {
 				imported.history = f.client.joins.get(imported.history, f.history)
-			} else if st := imported.staging; st != nil && imported.isComplete && st.answered&imported.subscribed&f.bit != 0 && st.verifiedAt > max(c.floor, f.floor) {
-				// The stream keeps the copy current, so the floor does not pass it while its sweep waits.
+			} else if st := imported.staging; st != nil && imported.isComplete && st.answered&imported.subscribed&f.bit != 0 && st.verifiedAt > max(c.watermark, f.watermark) {
+				// The stream keeps the copy current, so the watermark does not pass it while its sweep waits.
 				st.history = f.client.joins.get(st.history, f.history)
 			}
 		}
 	}
-	c.mergeFloor(progress.Floor)
+	c.mergeWatermark(progress.Watermark)
 }
 
 func (f *Feed) receiveOffer(now fabric.Instant, offer *wire.Offer) {
@@ -433,7 +433,7 @@ func (f *Feed) mergeCopy(now fabric.Instant, imported *Import, records []fabric.
 
 // mergeAddress reports whether record has changed the complete table of imported.
 func (f *Feed) mergeAddress(now fabric.Instant, imported *Import, record *fabric.Address, isBulk bool) bool {
-	isApplied := f.admitAddress(&imported.Segment, record, f.client.floor) && f.client.host.MergeAddress(now, imported, record, isBulk)
+	isApplied := f.admitAddress(&imported.Segment, record, f.client.watermark) && f.client.host.MergeAddress(now, imported, record, isBulk)
 	if isApplied && !record.IsWithdrawn() {
 		f.client.recordClaim(now, imported, record.GetClaimTime())
 	}
@@ -442,7 +442,7 @@ func (f *Feed) mergeAddress(now fabric.Instant, imported *Import, record *fabric
 
 func (f *Feed) stageAddresses(st *staging, records []fabric.Address) {
 	for index := range records {
-		if record := &records[index]; f.admitAddress(&st.table, record, f.client.floor) {
+		if record := &records[index]; f.admitAddress(&st.table, record, f.client.watermark) {
 			if _, isApplied := st.table.Merge(record); isApplied {
 				st.recordContribution(f)
 			}
@@ -482,12 +482,12 @@ func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding) {
 		if imported == nil {
 			continue
 		}
-		if st := imported.staging; st != nil && f.admitBinding(&st.table, record, c.floor) {
+		if st := imported.staging; st != nil && f.admitBinding(&st.table, record, c.watermark) {
 			if _, isApplied := st.table.MergeBinding(record); isApplied {
 				st.recordContribution(f)
 			}
 		}
-		if imported.isComplete && f.admitBinding(&imported.Segment, record, c.floor) && c.host.MergeBinding(now, imported, record) {
+		if imported.isComplete && f.admitBinding(&imported.Segment, record, c.watermark) && c.host.MergeBinding(now, imported, record) {
 			if c.revokeConfirmations(imported, ^f.bit); !record.IsWithdrawn() {
 				c.recordClaim(now, imported, fabric.Timestamp(record.Sequence))
 			}

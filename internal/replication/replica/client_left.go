@@ -18,7 +18,7 @@ type leftTable struct {
 	holders, offered feedMask
 }
 
-// leftTables is in the order of leaving. It has at most one table per tenant segment, until the floor passes that.
+// leftTables is in the order of leaving. It has at most one table per tenant segment, until the watermark passes that.
 type leftTables struct{ tables []*leftTable }
 
 func (left *leftTables) add(imported *Import) {

@@ -17,8 +17,8 @@ const (
 
 // pendingChange is a record that the feeds of owed have not sent yet. The feeds of sent have been sent a copy.
 type pendingChange struct {
-	record     fabric.Address
-	owed, sent feedMask
+	record             fabric.Address
+	pendingFeeds, sent feedMask
 	// previousByKey and previousByVNI are the former contents of its two slots.
 	previousByKey, previousByVNI pendingPosition
 }
@@ -67,49 +67,49 @@ func (t *pendingTable) listChanges(vni fabric.VNI) iter.Seq[*pendingChange] {
 		}
 		for position := *getSlot(t.byVNI, uint64(vni)); position != 0; {
 			change := &t.changes[position-1]
-			if position = change.previousByVNI; change.record.VNI == vni && change.owed != 0 && !yield(change) {
+			if position = change.previousByVNI; change.record.VNI == vni && change.pendingFeeds != 0 && !yield(change) {
 				return
 			}
 		}
 	}
 }
 
-// getOwed returns the feeds that owe any change of vni.
-func (t *pendingTable) getOwed(vni fabric.VNI) (owed feedMask) {
+// getPending returns the feeds that owe any change of vni.
+func (t *pendingTable) getPending(vni fabric.VNI) (pendingFeeds feedMask) {
 	for change := range t.listChanges(vni) {
-		owed |= change.owed
+		pendingFeeds |= change.pendingFeeds
 	}
-	return owed
+	return pendingFeeds
 }
 
 // settle records that the feeds of mask owe change no longer.
 func (t *pendingTable) settle(change *pendingChange, mask feedMask) {
-	if change.owed == 0 {
+	if change.pendingFeeds == 0 {
 		return
 	}
-	if change.owed &^= mask; change.owed == 0 {
+	if change.pendingFeeds &^= mask; change.pendingFeeds == 0 {
 		change.record, change.sent = fabric.Address{Key: change.record.Key}, 0
 		t.count--
 	}
 }
 
 // replace makes record the change of its address.
-func (t *pendingTable) replace(record *fabric.Address, owed feedMask) {
+func (t *pendingTable) replace(record *fabric.Address, pendingFeeds feedMask) {
 	change := t.find(record.Key)
 	if change != nil {
-		t.settle(change, change.owed)
+		t.settle(change, change.pendingFeeds)
 	}
-	if owed == 0 {
+	if pendingFeeds == 0 {
 		return
 	}
 	if t.count++; change != nil {
-		change.record, change.owed = *record, owed
+		change.record, change.pendingFeeds = *record, pendingFeeds
 		return
 	}
 	if len(t.changes) == len(t.byKey) {
 		t.compact()
 	}
-	t.append(pendingChange{record: *record, owed: owed})
+	t.append(pendingChange{record: *record, pendingFeeds: pendingFeeds})
 }
 
 func (t *pendingTable) append(change pendingChange) {
@@ -129,7 +129,7 @@ func (t *pendingTable) compact() {
 		clear(t.byVNI)
 	}
 	for index := range previous {
-		if previous[index].owed != 0 {
+		if previous[index].pendingFeeds != 0 {
 			t.append(previous[index])
 		}
 	}
@@ -144,7 +144,7 @@ func (t *pendingTable) settleRepeats(bit feedMask, records []fabric.Address, kee
 		for index := range batch {
 			record := &batch[index]
 			change := t.find(record.Key)
-			isRepeat := change != nil && change.owed != 0 && !change.record.Supersedes(record) && !record.Supersedes(&change.record)
+			isRepeat := change != nil && change.pendingFeeds != 0 && !change.record.Supersedes(record) && !record.Supersedes(&change.record)
 			if isRepeat {
 				t.settle(change, bit)
 			}

@@ -12,8 +12,8 @@ import (
 // pendingModel is a pendingTable as a map.
 type pendingModel map[fabric.Key]pendingChange
 
-func (model pendingModel) setOwed(record fabric.Address, owed feedMask) {
-	if model[record.Key] = (pendingChange{record: record, owed: owed}); owed == 0 {
+func (model pendingModel) setPending(record fabric.Address, pendingFeeds feedMask) {
+	if model[record.Key] = (pendingChange{record: record, pendingFeeds: pendingFeeds}); pendingFeeds == 0 {
 		delete(model, record.Key)
 	}
 }
@@ -29,18 +29,18 @@ func TestPendingTableMatchesAMap(t *testing.T) {
 		model := pendingModel{}
 		for _, record := range rapid.SliceOfN(records, 200, 400).Draw(t, "records") {
 			if bit := feedMask(rapid.IntRange(0, 2).Draw(t, "bit")); bit == 0 {
-				owed := feedMask(rapid.IntRange(0, 3).Draw(t, "owed"))
-				pending.replace(&record, owed)
-				model.setOwed(record, owed)
+				pendingFeeds := feedMask(rapid.IntRange(0, 3).Draw(t, "owed"))
+				pending.replace(&record, pendingFeeds)
+				model.setPending(record, pendingFeeds)
 			} else if keptCount, known := len(pending.settleRepeats(bit, []fabric.Address{record}, false)), model[record.Key]; (keptCount == 0) != (known.record == record) {
 				t.Fatalf("settleRepeats kept %d records of %v, while %v is pending", keptCount, record, known.record)
 			} else if keptCount == 0 {
-				model.setOwed(record, known.owed&^bit)
+				model.setPending(record, known.pendingFeeds&^bit)
 			}
 			listed := pendingModel{}
 			for vni := range fabric.VNI(vniCount) {
 				for change := range pending.listChanges(vni + 1) {
-					listed.setOwed(change.record, change.owed)
+					listed.setPending(change.record, change.pendingFeeds)
 				}
 			}
 			if !maps.Equal(listed, model) || pending.count != len(model) {

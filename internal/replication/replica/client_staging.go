@@ -8,7 +8,7 @@ import (
 	"bilvane.example/evpn/internal/replication/table"
 )
 
-// staging collects a whole copy of a tenant segment: for a join, or for a table that is behind the floor. A
+// staging collects a whole copy of a tenant segment: for a join, or for a table that is behind the watermark. A
 // single record may be older than one that the switch has held before, so none takes effect until the answers
 // cover every reflector.
 type staging struct {
@@ -24,7 +24,7 @@ type staging struct {
 	history
 	// contributedAt is the lowest VerifiedAt of a feed at any of its records. A later tombstone may not be sent.
 	contributedAt fabric.Timestamp
-	// reportedAt is when the old records that the answers lack were sent as suspects, or zero.
+	// reportedAt is when the old records that the answers lack were sent as unverified records, or zero.
 	reportedAt fabric.Instant
 }
 
@@ -57,12 +57,12 @@ func (c *Client) restartStaging(imported *Import) {
 	}
 }
 
-// hasOldContribution reports whether a staged record may have a tombstone below the floor. A feed sends the later
+// hasOldContribution reports whether a staged record may have a tombstone below the watermark. A feed sends the later
 // tombstones only once the tenant segment is subscribed.
 func (c *Client) hasOldContribution(imported *Import) bool {
 	st := imported.staging
 	return slices.ContainsFunc(c.feeds, func(f *Feed) bool {
-		return st.contributors&f.bit != 0 && (f.verifiedAt < c.floor || imported.subscribed&f.bit == 0 && st.contributedAt < c.floor)
+		return st.contributors&f.bit != 0 && (f.verifiedAt < c.watermark || imported.subscribed&f.bit == 0 && st.contributedAt < c.watermark)
 	})
 }
 
@@ -80,7 +80,7 @@ func (c *Client) Advance(now fabric.Instant) {
 		c.verification = verification{}
 	}
 	for _, f := range c.feeds {
-		f.requestHidden(c.floor, func(vni fabric.VNI) { c.collectSegment(vni, c.floor) })
+		f.requestHidden(c.watermark, func(vni fabric.VNI) { c.collectSegment(vni, c.watermark) })
 	}
 	if window := c.config.Parameters.JoinWindow; len(c.unasked) > 0 && c.findFeedBelowWindow(2) != nil {
 		count := min(len(c.unasked), window*len(c.feeds))

@@ -12,10 +12,10 @@ import (
 )
 
 // A switch that has missed a collection keeps forwarding, and stages a whole copy. It reports the old records that the copy
-// lacks as suspects, and removes one only when a reflector denies it. The table is current again once the copy lacks none.
+// lacks as unverified records, and removes one only when a reflector denies it. The table is current again once the copy lacks none.
 
-// suspectTimeout is the wait for the verdicts, after which the copy is staged again.
-const suspectTimeout = 20 * denialTime
+// unverifiedTimeout is the wait for the decisions, after which the copy is staged again.
+const unverifiedTimeout = 20 * denialTime
 
 func (imported *Import) getOrigin() wire.Origin {
 	return wire.Origin{Held: fabric.Span{Start: imported.lateClaimAt, End: imported.verifiedAt}}
@@ -23,7 +23,7 @@ func (imported *Import) getOrigin() wire.Origin {
 
 // getWithdrawalTime returns the time for a tombstone that a reflector's will replace: the earliest that is not collectable.
 func (c *Client) getWithdrawalTime(imported *Import) fabric.Timestamp {
-	return max(imported.verifiedAt, c.floor.Add(time.Second))
+	return max(imported.verifiedAt, c.watermark.Add(time.Second))
 }
 
 // recordClaim follows the merge of a live record into the complete table of imported.
@@ -45,15 +45,15 @@ func (c *Client) listLacking(imported *Import) wire.Records {
 	staged := &imported.staging.table
 	return wire.Records{
 		Addresses: listAddresses(&imported.Segment, func(record *fabric.Address) bool {
-			return isOldAddress(record, c.floor) && !(&suspectAddress{*record}).compareWith(staged).isCurrent()
+			return isOldAddress(record, c.watermark) && !(&unverifiedAddress{*record}).compareWith(staged).isCurrent()
 		}),
 		Bindings: slices.DeleteFunc(slices.Clone(imported.Bindings.List()), func(record fabric.Binding) bool {
-			return !isOldBinding(&record, c.floor) || (&suspectBinding{record}).compareWith(staged).isCurrent()
+			return !isOldBinding(&record, c.watermark) || (&unverifiedBinding{record}).compareWith(staged).isCurrent()
 		}),
 	}
 }
 
-// reportLacking follows the end of the staged copy of a complete import. It reports whether some record awaits its verdict from f.
+// reportLacking follows the end of the staged copy of a complete import. It reports whether some record awaits its decision from f.
 func (c *Client) reportLacking(now fabric.Instant, imported *Import, f *Feed) (isAwaited bool) {
 	st, lacking := imported.staging, c.listLacking(imported)
 	switch {
@@ -61,21 +61,21 @@ func (c *Client) reportLacking(now fabric.Instant, imported *Import, f *Feed) (i
 		return false
 	case st.reportedAt == 0:
 		st.reportedAt = now
-		f.transport.Send(&wire.Suspects{Origin: imported.getOrigin(), Records: lacking})
-	case now.Sub(st.reportedAt) >= suspectTimeout:
+		f.transport.Send(&wire.UnverifiedRecords{Origin: imported.getOrigin(), Records: lacking})
+	case now.Sub(st.reportedAt) >= unverifiedTimeout:
 		c.restartStaging(imported)
 	}
 	c.reviewAt = min(cmp.Or(c.reviewAt, fabric.Never), now.Add(announcementTime))
 	return true
 }
 
-// answerInquiry denies the suspects that a table of this switch has had and lacks, and probes the others of its racks.
-func (f *Feed) answerInquiry(now fabric.Instant, message *wire.Suspects) {
+// answerInquiry denies the unverified records that a table of this switch has had and lacks, and probes the others of its racks.
+func (f *Feed) answerInquiry(now fabric.Instant, message *wire.UnverifiedRecords) {
 	c := f.client
 	var denial wire.Denial
-	for record := range listSuspects(&message.Records) {
+	for record := range listUnverifiedRecords(&message.Records) {
 		imported := c.host.FindImport(record.getKey().VNI)
-		switch address, isAddress := record.(*suspectAddress); {
+		switch address, isAddress := record.(*unverifiedAddress); {
 		case imported != nil && imported.provesWithdrawal(&imported.Segment, record, message.Held):
 			if record.appendTo(&denial.Records); message.IsMerged && record.compareWith(&imported.Segment) == relationAbsent {
 				// The record follows in the stream, ahead of the reflector's tombstone.
@@ -95,31 +95,31 @@ func (f *Feed) answerInquiry(now fabric.Instant, message *wire.Suspects) {
 
 // receiveDenial removes the denied records, and earlier claims of their keys, from the tables that are behind.
 func (c *Client) receiveDenial(now fabric.Instant, message *wire.Denial) {
-	deniedAt := map[suspectKey]fabric.Timestamp{}
+	deniedAt := map[unverifiedKey]fabric.Timestamp{}
 	var imports []*Import
-	for record := range listSuspects(&message.Records) {
+	for record := range listUnverifiedRecords(&message.Records) {
 		deniedAt[record.getKey()] = record.getClaimTime()
 		if imported := c.host.FindImport(record.getKey().VNI); imported != nil && imported.isComplete && imported.staging != nil && !slices.Contains(imports, imported) {
 			imports = append(imports, imported)
 		}
 	}
-	isKept := func(record suspect) bool {
+	isKept := func(record unverifiedRecord) bool {
 		claimedAt, isDenied := deniedAt[record.getKey()]
 		return !isDenied || record.getClaimTime() > claimedAt
 	}
 	for _, imported := range imports {
 		lacking := c.listLacking(imported)
-		c.replaceAddresses(now, imported, slices.DeleteFunc(lacking.Addresses, func(record fabric.Address) bool { return isKept(&suspectAddress{record}) }))
+		c.replaceAddresses(now, imported, slices.DeleteFunc(lacking.Addresses, func(record fabric.Address) bool { return isKept(&unverifiedAddress{record}) }))
 		isDenied := map[fabric.IP]bool{}
 		for _, record := range lacking.Bindings {
-			isDenied[record.IP] = !isKept(&suspectBinding{record})
+			isDenied[record.IP] = !isKept(&unverifiedBinding{record})
 		}
 		imported.DeleteBindingsFunc(func(record *fabric.Binding) bool { return isDenied[record.IP] })
 		c.changed = append(c.changed, imported)
 	}
 }
 
-// finishSweep merges the staged records that a denied record, or a tombstone below the floor, has hidden.
+// finishSweep merges the staged records that a denied record, or a tombstone below the watermark, has hidden.
 func (c *Client) finishSweep(now fabric.Instant, imported *Import) {
 	staged := &imported.staging.table
 	for _, record := range staged.Bindings.List() {
@@ -127,7 +127,7 @@ func (c *Client) finishSweep(now fabric.Instant, imported *Import) {
 	}
 	c.replaceAddresses(now, imported, listAddresses(&imported.Segment, func(record *fabric.Address) bool {
 		current, _ := staged.Get(record.MAC)
-		return record.IsCollectable(c.floor) && current.Location() != fabric.NoRack && record.Supersedes(&current)
+		return record.IsCollectable(c.watermark) && current.Location() != fabric.NoRack && record.Supersedes(&current)
 	}))
 }
 

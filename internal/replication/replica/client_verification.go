@@ -16,7 +16,7 @@ const verificationRouteCount = 32
 // verification is the wait of the answers to markers for the routes of this switch's racks. The zero value is no wait.
 type verification struct {
 	endAt fabric.Instant
-	// Only a stay that has begun before initialEndAt extends the wait. Those are finite, whatever the racks create meanwhile.
+	// Only a location epoch that has begun before initialEndAt extends the wait. Those are finite, whatever the racks create meanwhile.
 	initialEndAt fabric.Instant
 	// routeCount counts the routes of such stays since the last extension.
 	routeCount int
@@ -33,10 +33,10 @@ func (c *Client) StartLearning(now fabric.Instant) {
 	c.verification.waitUntil(now.Add(announcementTime))
 }
 
-// RecordRoute follows a new route for a VM that has been in its rack for stayLength. While the racks of this switch are still
+// RecordRoute follows a new route for a VM that has been in its rack for locationEpochLength. While the racks of this switch are still
 // announcing the VMs that the reflectors may have lost, or answering probes for them, the answers to markers go on waiting.
-func (c *Client) RecordRoute(now fabric.Instant, stayLength time.Duration) {
-	if v := &c.verification; v.endAt != 0 && now.Sub(v.initialEndAt) < stayLength {
+func (c *Client) RecordRoute(now fabric.Instant, locationEpochLength time.Duration) {
+	if v := &c.verification; v.endAt != 0 && now.Sub(v.initialEndAt) < locationEpochLength {
 		if v.routeCount++; v.routeCount == verificationRouteCount {
 			v.routeCount, v.endAt = 0, max(v.endAt, now.Add(announcementTime))
 		}

@@ -26,10 +26,10 @@ func (h history) skipTo(verifiedAt fabric.Timestamp) history {
 	return history{verifiedAt, h.gaps.Add(fabric.Span{Start: h.verifiedAt, End: verifiedAt})}
 }
 
-// getProven returns what the history of a reflector with this floor proves. One that is verified only up to the floor
+// getProven returns what the history of a reflector with this watermark proves. One that is verified only up to the watermark
 // has set its old records aside, or has yet to offer them.
-func (h history) getProven(floor fabric.Timestamp) history {
-	if h.verifiedAt > floor {
+func (h history) getProven(watermark fabric.Timestamp) history {
+	if h.verifiedAt > watermark {
 		return h
 	}
 	return history{}.skipTo(h.verifiedAt)
@@ -60,7 +60,7 @@ func (cache *joinCache) get(left, right history) history {
 
 // provesWithdrawal reports whether segment, a whole table with this history, has had record and has it no longer.
 // held is as in wire.Origin. segment may be nil.
-func (h history) provesWithdrawal(segment *table.Segment, record suspect, held fabric.Span) bool {
+func (h history) provesWithdrawal(segment *table.Segment, record unverifiedRecord, held fabric.Span) bool {
 	switch record.compareWith(segment) {
 	case relationWithdrawn, relationReplaced:
 		return true
@@ -71,38 +71,38 @@ func (h history) provesWithdrawal(segment *table.Segment, record suspect, held f
 	return false
 }
 
-// relation is what a table has under the key of a suspect.
+// relation is what a table has under the key of an unverified record.
 type relation uint8
 
 const (
 	// relationAbsent means no record, or the tombstone of an earlier claim.
 	relationAbsent relation = iota
-	// relationHeld means the suspect, or a live record that supersedes it.
+	// relationHeld means the unverified record, or a live record that supersedes it.
 	relationHeld
 	// relationWithdrawn means a tombstone that supersedes it.
 	relationWithdrawn
-	// relationSuccessor means an earlier live claim. A tombstone of the suspect would have replaced that one too.
+	// relationSuccessor means an earlier live claim. A tombstone of the unverified record would have replaced that one too.
 	relationSuccessor
-	// relationReplaced means a later claim with a lower version, which was accepted after the suspect's tombstone was collected.
+	// relationReplaced means a later claim with a lower version, which was accepted after the unverified record's tombstone was collected.
 	relationReplaced
 )
 
-// isCurrent reports whether the table has the suspect, or what follows it.
+// isCurrent reports whether the table has the unverified record, or what follows it.
 func (r relation) isCurrent() bool { return r == relationHeld || r == relationWithdrawn }
 
-// suspectKey is the key of an address, or of a binding.
-type suspectKey struct {
+// unverifiedKey is the key of an address, or of a binding.
+type unverifiedKey struct {
 	fabric.Key
 	ip fabric.IP
 }
 
-func (key suspectKey) compare(other suspectKey) int {
+func (key unverifiedKey) compare(other unverifiedKey) int {
 	return cmp.Or(key.Compare(other.Key), slices.Compare(key.ip[:], other.ip[:]))
 }
 
-// suspect is an old live record of any family.
-type suspect interface {
-	getKey() suspectKey
+// unverifiedRecord is an old live record of any family.
+type unverifiedRecord interface {
+	getKey() unverifiedKey
 	getRack() fabric.RackID
 	getClaimTime() fabric.Timestamp
 	// isAnnounced reports whether a rack with a working link makes its switches advertise the record again, if it is live.
@@ -120,29 +120,29 @@ type suspect interface {
 	withdrawFromImport(now fabric.Instant, c *Client, imported *Import)
 }
 
-func listSuspects(records *wire.Records) iter.Seq[suspect] {
-	return func(yield func(suspect) bool) {
+func listUnverifiedRecords(records *wire.Records) iter.Seq[unverifiedRecord] {
+	return func(yield func(unverifiedRecord) bool) {
 		for _, record := range records.Addresses {
-			if !yield(&suspectAddress{record}) {
+			if !yield(&unverifiedAddress{record}) {
 				return
 			}
 		}
 		for _, record := range records.Bindings {
-			if !yield(&suspectBinding{record}) {
+			if !yield(&unverifiedBinding{record}) {
 				return
 			}
 		}
 	}
 }
 
-type suspectAddress struct{ fabric.Address }
+type unverifiedAddress struct{ fabric.Address }
 
-func (a *suspectAddress) getKey() suspectKey             { return suspectKey{Key: a.Key} }
-func (a *suspectAddress) getRack() fabric.RackID         { return a.Rack }
-func (a *suspectAddress) getClaimTime() fabric.Timestamp { return a.GetClaimTime() }
-func (a *suspectAddress) isAnnounced() bool              { return true }
+func (a *unverifiedAddress) getKey() unverifiedKey          { return unverifiedKey{Key: a.Key} }
+func (a *unverifiedAddress) getRack() fabric.RackID         { return a.Rack }
+func (a *unverifiedAddress) getClaimTime() fabric.Timestamp { return a.GetClaimTime() }
+func (a *unverifiedAddress) isAnnounced() bool              { return true }
 
-func (a *suspectAddress) compareWith(segment *table.Segment) relation {
+func (a *unverifiedAddress) compareWith(segment *table.Segment) relation {
 	if segment == nil {
 		return relationAbsent
 	}
@@ -161,45 +161,45 @@ func (a *suspectAddress) compareWith(segment *table.Segment) relation {
 	return relationSuccessor
 }
 
-func (a *suspectAddress) appendTo(records *wire.Records) {
+func (a *unverifiedAddress) appendTo(records *wire.Records) {
 	records.Addresses = append(records.Addresses, a.Address)
 }
 
-func (a *suspectAddress) admit(now fabric.Instant, session Session) bool {
+func (a *unverifiedAddress) admit(now fabric.Instant, session Session) bool {
 	return session.AdmitAddress(now, &a.Address, false)
 }
 
-func (a *suspectAddress) mergeInto(now fabric.Instant, s *Server, source *Peer) {
+func (a *unverifiedAddress) mergeInto(now fabric.Instant, s *Server, source *Peer) {
 	if isApplied := s.mergeAddress(now, s.getOrCreate(a.VNI), &a.Address, nil, serial{}, &pull{}); source != nil {
 		source.observeMerge(now, &a.Address, false, isApplied)
 	}
 }
 
 // newTombstone returns a timeout, because only the rack knows whether the VM is deleted.
-func (a *suspectAddress) newTombstone(withdrawnAt fabric.Timestamp) *fabric.Address {
+func (a *unverifiedAddress) newTombstone(withdrawnAt fabric.Timestamp) *fabric.Address {
 	tombstone := a.Address
 	tombstone.Withdraw(withdrawnAt, true)
 	return &tombstone
 }
 
-func (a *suspectAddress) withdraw(now fabric.Instant, s *Server) {
+func (a *unverifiedAddress) withdraw(now fabric.Instant, s *Server) {
 	s.MergeAddress(now, a.newTombstone(s.GetWithdrawalTime(now)))
 }
 
-func (a *suspectAddress) withdrawFromImport(now fabric.Instant, c *Client, imported *Import) {
+func (a *unverifiedAddress) withdrawFromImport(now fabric.Instant, c *Client, imported *Import) {
 	c.host.MergeAddress(now, imported, a.newTombstone(c.getWithdrawalTime(imported)), true)
 }
 
-type suspectBinding struct{ fabric.Binding }
+type unverifiedBinding struct{ fabric.Binding }
 
-func (b *suspectBinding) getKey() suspectKey {
-	return suspectKey{Key: fabric.Key{VNI: b.VNI}, ip: b.IP}
+func (b *unverifiedBinding) getKey() unverifiedKey {
+	return unverifiedKey{Key: fabric.Key{VNI: b.VNI}, ip: b.IP}
 }
-func (b *suspectBinding) getRack() fabric.RackID         { return b.Rack }
-func (b *suspectBinding) getClaimTime() fabric.Timestamp { return fabric.Timestamp(b.Sequence) }
-func (b *suspectBinding) isAnnounced() bool              { return false }
+func (b *unverifiedBinding) getRack() fabric.RackID         { return b.Rack }
+func (b *unverifiedBinding) getClaimTime() fabric.Timestamp { return fabric.Timestamp(b.Sequence) }
+func (b *unverifiedBinding) isAnnounced() bool              { return false }
 
-func (b *suspectBinding) compareWith(segment *table.Segment) relation {
+func (b *unverifiedBinding) compareWith(segment *table.Segment) relation {
 	if segment == nil {
 		return relationAbsent
 	}
@@ -214,28 +214,28 @@ func (b *suspectBinding) compareWith(segment *table.Segment) relation {
 	return relationAbsent
 }
 
-func (b *suspectBinding) appendTo(records *wire.Records) {
+func (b *unverifiedBinding) appendTo(records *wire.Records) {
 	records.Bindings = append(records.Bindings, b.Binding)
 }
 
-func (b *suspectBinding) admit(_ fabric.Instant, session Session) bool {
+func (b *unverifiedBinding) admit(_ fabric.Instant, session Session) bool {
 	return session.AdmitBinding(&b.Binding, false)
 }
 
-func (b *suspectBinding) mergeInto(now fabric.Instant, s *Server, _ *Peer) {
+func (b *unverifiedBinding) mergeInto(now fabric.Instant, s *Server, _ *Peer) {
 	s.MergeBinding(now, &b.Binding)
 }
 
-func (b *suspectBinding) newTombstone(withdrawnAt fabric.Timestamp) *fabric.Binding {
+func (b *unverifiedBinding) newTombstone(withdrawnAt fabric.Timestamp) *fabric.Binding {
 	tombstone := b.Binding
 	tombstone.WithdrawnAt = max(1, withdrawnAt.Seconds())
 	return &tombstone
 }
 
-func (b *suspectBinding) withdraw(now fabric.Instant, s *Server) {
+func (b *unverifiedBinding) withdraw(now fabric.Instant, s *Server) {
 	s.MergeBinding(now, b.newTombstone(s.GetWithdrawalTime(now)))
 }
 
-func (b *suspectBinding) withdrawFromImport(now fabric.Instant, c *Client, imported *Import) {
+func (b *unverifiedBinding) withdrawFromImport(now fabric.Instant, c *Client, imported *Import) {
 	c.host.MergeBinding(now, imported, b.newTombstone(c.getWithdrawalTime(imported)))
 }

@@ -51,17 +51,17 @@ func TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord(t *testing.T) {
 		held     fabric.Span
 		expected bool
 	}{
-		"no gap":                           {newHistory(100), fabric.Span{End: 50}, true},
-		"verified before the claim":        {newHistory(39), fabric.Span{End: 50}, false},
-		"held only within a gap":           {newHistory(100, 30, 60), fabric.Span{End: 50}, false},
-		"held before the gap":              {newHistory(100, 45, 60), fabric.Span{End: 50}, true},
-		"held after the gap":               {newHistory(100, 30, 45), fabric.Span{End: 50}, true},
-		"held after a gap at the end":      {newHistory(45, 30, 45), fabric.Span{End: 50}, false},
-		"claimed after the verification":   {newHistory(100, 30, 60), fabric.Span{End: 20}, false},
-		"accepted in a gap, claimed early": {newHistory(100, 45, 60), fabric.Span{Start: 55, End: 44}, false},
-		"verified only up to the floor":    {newHistory(100).getProven(100), fabric.Span{End: 50}, false},
+		"no gap":                            {newHistory(100), fabric.Span{End: 50}, true},
+		"verified before the claim":         {newHistory(39), fabric.Span{End: 50}, false},
+		"held only within a gap":            {newHistory(100, 30, 60), fabric.Span{End: 50}, false},
+		"held before the gap":               {newHistory(100, 45, 60), fabric.Span{End: 50}, true},
+		"held after the gap":                {newHistory(100, 30, 45), fabric.Span{End: 50}, true},
+		"held after a gap at the end":       {newHistory(45, 30, 45), fabric.Span{End: 50}, false},
+		"claimed after the verification":    {newHistory(100, 30, 60), fabric.Span{End: 20}, false},
+		"accepted in a gap, claimed early":  {newHistory(100, 45, 60), fabric.Span{Start: 55, End: 44}, false},
+		"verified only up to the watermark": {newHistory(100).getProven(100), fabric.Span{End: 50}, false},
 	} {
-		for _, record := range []suspect{&suspectAddress{newAddress(claimedAt, 0)}, &suspectBinding{newBinding(claimedAt)}} {
+		for _, record := range []unverifiedRecord{&unverifiedAddress{newAddress(claimedAt, 0)}, &unverifiedBinding{newBinding(claimedAt)}} {
 			if actual := step.history.provesWithdrawal(nil, record, step.held); actual != step.expected {
 				t.Errorf("%s: the withdrawal of the %T is proven: %t, expected %t", name, record, actual, step.expected)
 			}
@@ -69,19 +69,19 @@ func TestAbsenceProvesWithdrawalOnlyIfTheTableHasHadTheRecord(t *testing.T) {
 	}
 }
 
-func TestSuspectRelations(t *testing.T) {
+func TestUnverifiedRecordRelations(t *testing.T) {
 	for name, step := range map[string]struct {
 		sequence    fabric.Sequence
 		revision    fabric.Timestamp
 		isWithdrawn bool
 		expected    relation
 	}{
-		"same version":                   {40, 0, false, relationHeld},
-		"later stay":                     {50, 0, false, relationHeld},
-		"own tombstone":                  {40, 0, true, relationWithdrawn},
-		"earlier stay":                   {30, 0, false, relationSuccessor},
-		"tombstone of an earlier stay":   {30, 0, true, relationAbsent},
-		"later VM with a lower sequence": {1, 90, false, relationReplaced},
+		"same version":                           {40, 0, false, relationHeld},
+		"later location epoch":                   {50, 0, false, relationHeld},
+		"own tombstone":                          {40, 0, true, relationWithdrawn},
+		"earlier location epoch":                 {30, 0, false, relationSuccessor},
+		"tombstone of an earlier location epoch": {30, 0, true, relationAbsent},
+		"later VM with a lower sequence":         {1, 90, false, relationReplaced},
 	} {
 		segment, address, binding := table.NewSegment(testVNI), newAddress(step.sequence, step.revision), newBinding(step.sequence)
 		if step.isWithdrawn {
@@ -89,7 +89,7 @@ func TestSuspectRelations(t *testing.T) {
 		}
 		segment.Merge(&address)
 		segment.MergeBinding(&binding)
-		records := []suspect{&suspectAddress{newAddress(40, 0)}, &suspectBinding{newBinding(40)}}
+		records := []unverifiedRecord{&unverifiedAddress{newAddress(40, 0)}, &unverifiedBinding{newBinding(40)}}
 		if step.revision != 0 {
 			// A binding has no revision.
 			records = records[:1]

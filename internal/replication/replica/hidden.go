@@ -14,8 +14,8 @@ import (
 // hidingTombstones holds the tombstones to which a later claim from one peer has lost.
 type hidingTombstones struct {
 	byKey map[fabric.Key]fabric.Address
-	// checkedFloor is a floor at which none of them is collectable.
-	checkedFloor fabric.Timestamp
+	// checkedWatermark is a watermark at which none of them is collectable.
+	checkedWatermark fabric.Timestamp
 }
 
 // recordLoser follows a record of the peer that s has not applied.
@@ -27,23 +27,23 @@ func (l *link) recordLoser(s *table.Segment, record *fabric.Address) {
 		if l.hiding.byKey == nil {
 			l.hiding.byKey = map[fabric.Key]fabric.Address{}
 		}
-		l.hiding.byKey[record.Key], l.hiding.checkedFloor = current, 0
+		l.hiding.byKey[record.Key], l.hiding.checkedWatermark = current, 0
 	}
 }
 
-// requestHidden collects and compares each tenant segment with a hiding tombstone below floor. It reports whether there is one.
-func (l *link) requestHidden(floor fabric.Timestamp, collect func(fabric.VNI)) (hasRequests bool) {
-	if len(l.hiding.byKey) == 0 || l.hiding.checkedFloor == floor {
+// requestHidden collects and compares each tenant segment with a hiding tombstone below watermark. It reports whether there is one.
+func (l *link) requestHidden(watermark fabric.Timestamp, collect func(fabric.VNI)) (hasRequests bool) {
+	if len(l.hiding.byKey) == 0 || l.hiding.checkedWatermark == watermark {
 		return false
 	}
 	isDue := map[fabric.VNI]bool{}
 	for key, tombstone := range l.hiding.byKey {
-		if tombstone.IsCollectable(floor) {
+		if tombstone.IsCollectable(watermark) {
 			isDue[key.VNI] = true
 			delete(l.hiding.byKey, key)
 		}
 	}
-	l.hiding.checkedFloor = floor
+	l.hiding.checkedWatermark = watermark
 	for _, vni := range slices.Sorted(maps.Keys(isDue)) {
 		if l.owner.findSegment(vni) != nil {
 			l.repeatPull(vni)
@@ -54,9 +54,9 @@ func (l *link) requestHidden(floor fabric.Timestamp, collect func(fabric.VNI)) (
 	return hasRequests
 }
 
-// isEarlierWithdrawal reports whether tombstone is of a VM from before floor, and current of a later one in another rack.
+// isEarlierWithdrawal reports whether tombstone is of a VM from before watermark, and current of a later one in another rack.
 // The sequence numbers of the two are unrelated.
-func isEarlierWithdrawal(tombstone, current *fabric.Address, floor fabric.Timestamp) bool {
+func isEarlierWithdrawal(tombstone, current *fabric.Address, watermark fabric.Timestamp) bool {
 	return tombstone.IsWithdrawn() && current.Location() != fabric.NoRack && current.Rack != tombstone.Rack &&
-		tombstone.GetClaimTime() < min(floor, current.GetClaimTime())
+		tombstone.GetClaimTime() < min(watermark, current.GetClaimTime())
 }

@@ -72,8 +72,8 @@ type linkSession struct {
 	// transport is nil without a session.
 	transport                 Transport
 	isIntroduced, isSuspended bool
-	// floor and history are what the peer's stream has last stated.
-	floor fabric.Timestamp
+	// watermark and history are what the peer's stream has last stated.
+	watermark fabric.Timestamp
 	history
 	// statedGaps applies from the next Progress on.
 	statedGaps fabric.Gaps
@@ -96,13 +96,13 @@ type linkOwner interface {
 // introduce reports whether the peer has lost its table since the last session.
 func (l *link) introduce(introduction *wire.Introduction) (hasRestarted bool) {
 	hasRestarted = introduction.Incarnation != l.incarnation
-	l.incarnation, l.isIntroduced, l.floor = introduction.Incarnation, true, introduction.Floor
+	l.incarnation, l.isIntroduced, l.watermark = introduction.Incarnation, true, introduction.Watermark
 	return hasRestarted
 }
 
 func (l *link) recordProgress(progress *wire.Progress) {
-	l.cursor, l.floor = progress.Cursor, max(l.floor, progress.Floor)
-	l.history = history{progress.VerifiedAt, l.statedGaps}.getProven(progress.Floor)
+	l.cursor, l.watermark = progress.Cursor, max(l.watermark, progress.Watermark)
+	l.history = history{progress.VerifiedAt, l.statedGaps}.getProven(progress.Watermark)
 }
 
 func (l *link) closeSession() {

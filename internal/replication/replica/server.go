@@ -10,7 +10,7 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/tuning"
-	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/recovery"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -31,7 +31,7 @@ type ServerHost interface {
 	ListLinkedRacks() iter.Seq[fabric.RackID]
 	// IsRackRetired reports whether rack has had links, and an operator has removed all.
 	IsRackRetired(rack fabric.RackID) bool
-	// CloseSessions precedes the discarding of a table that is behind the collection floor.
+	// CloseSessions precedes the discarding of a table that is behind the collection watermark.
 	CloseSessions(now fabric.Instant)
 }
 
@@ -58,7 +58,7 @@ type ServerCounters struct {
 // Server is a reflector's replica.
 type Server struct {
 	// Tracker tells how complete the table is.
-	Tracker  *readiness.Tracker
+	Tracker  *recovery.Tracker
 	Counters ServerCounters
 
 	config      ServerConfig
@@ -73,15 +73,15 @@ type Server struct {
 	peers, reflectors []*Peer
 	log               changeLog
 	// ownCount is the number of the next changed address that the log has from no other reflector.
-	ownCount  uint64
-	unlogged  unloggedChanges
-	applied   table.RecentFilter
-	retention retention
-	suspects  suspects
-	unproven  unprovenRecords
-	racks     rackAnswers
-	// denied holds the suspects that their racks have denied, until releaseDenials.
-	denied  map[suspectKey]*suspicion
+	ownCount          uint64
+	unlogged          unloggedChanges
+	applied           table.RecentFilter
+	retention         retention
+	unverifiedRecords unverifiedRecords
+	unproven          unprovenRecords
+	racks             rackAnswers
+	// denied holds the unverified records that their racks have denied, until releaseDenials.
+	denied  map[unverifiedKey]*suspicion
 	restore restoreState
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
@@ -111,7 +111,7 @@ type serverSegment struct {
 func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server {
 	config.Observer = cmp.Or[node.Observer](config.Observer, node.NopObserver{})
 	s := &Server{
-		Tracker: readiness.NewTracker(config.RouterID, now, config.SkipTimeout), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
+		Tracker: recovery.NewTracker(config.RouterID, now, config.SkipTimeout), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
 		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now},
 	}
 	s.Tracker.DeferSwitches(now.Add(config.Parameters.SessionDelay))
@@ -202,11 +202,11 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	}
 	s.sendRequests(now)
 	s.advanceVerification(now)
-	hasWork = s.reviewSuspects(now)
+	hasWork = s.reviewUnverifiedRecords(now)
 	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue
 	s.updateReadiness()
 	hasWork = s.advanceScope(now) || s.isReadinessDue || hasWork
-	s.advanceFloor(now)
+	s.advanceWatermark(now)
 	return s.collectTombstones(now) || hasWork
 }
 
@@ -250,7 +250,7 @@ func (s *Server) sendRequests(now fabric.Instant) {
 	s.pullCount = 0
 	for _, p := range s.peers {
 		if p.hasRequests() && (!p.isReflector || !s.hasRequests) {
-			p.stateFloor()
+			p.stateWatermark()
 			credit -= min(share, p.sendRequests(min(credit, share-p.outstandingCost)))
 		}
 		if p.isIntroduced && !p.isSuspended {

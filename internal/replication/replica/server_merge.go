@@ -34,7 +34,7 @@ func (s *Server) MergeAddress(now fabric.Instant, record *fabric.Address) {
 
 func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record *fabric.Address, origin *Peer, number serial, answered *pull) (isApplied bool) {
 	isBulk := answered.sent != noRequest
-	if record.IsCollectable(s.retention.floor) {
+	if record.IsCollectable(s.retention.watermark) {
 		// It may withdraw a record that other replicas hold too, so it must outlive the next collection.
 		if current, _ := segment.Get(record.MAC); current.Location() != fabric.NoRack {
 			record.Withdraw(s.GetWithdrawalTime(now), record.IsTimeout())
@@ -49,7 +49,7 @@ func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record
 		return false
 	}
 	s.host.RecordAddress(now, &segment.Segment, record, previous, answered.isLoad && previous == fabric.NoRack)
-	if !isBulk && s.suspects.byKey[suspectKey{Key: record.Key}] != nil {
+	if !isBulk && s.unverifiedRecords.byKey[unverifiedKey{Key: record.Key}] != nil {
 		s.racks.postpone(now, record.Rack)
 	}
 	isNew := previous == fabric.NoRack && (isBulk || !record.IsWithdrawn())
@@ -88,7 +88,7 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 	}
 	var segment *serverSegment
 	var answered pull
-	unknownFloor := p.getUnknownFloor(now, !isRoute)
+	unknownWatermark := p.getUnknownWatermark(now, !isRoute)
 	for index := 0; index < len(records) && p.session != nil; index++ {
 		if !message.IsBulk {
 			// A copy is in hash order, and needs none.
@@ -107,7 +107,7 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 				answered.isLoad = answered.isLoad && len(records) > wire.MaxAddressCount/minRowsPerWideRow
 			}
 		}
-		if isRoute && s.isLateDeletion(&segment.Segment, record) || isOldAddress(record, unknownFloor) && p.postponeCopy(&suspectAddress{*record}) {
+		if isRoute && s.isLateDeletion(&segment.Segment, record) || isOldAddress(record, unknownWatermark) && p.postponeCopy(&unverifiedAddress{*record}) {
 			continue
 		}
 		if isRoute {
@@ -115,7 +115,7 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 		} else if message.IsBulk && !s.Tracker.HasRecovered() {
 			s.retention.recordCopy(&segment.Segment, record)
 		}
-		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
+		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.watermark) {
 			isApplied := s.mergeAddress(now, segment, record, p.getOrigin(), serial{first.incarnation, first.number + uint64(index)}, &answered)
 			if p.observeMerge(now, record, isRoute, isApplied); isRoute {
 				p.recordRouteSource(now, record.Rack)
@@ -133,18 +133,18 @@ func (s *Server) isLateDeletion(segment *table.Segment, route *fabric.Address) b
 		return false
 	}
 	current, _ := segment.Get(route.MAC)
-	return isEarlierWithdrawal(route, &current, s.retention.floor)
+	return isEarlierWithdrawal(route, &current, s.retention.watermark)
 }
 
 func (p *Peer) receiveBindings(now fabric.Instant, message *wire.Bindings) {
 	s, isRoute := p.server, !p.isReflector && !message.IsBulk
-	unknownFloor := p.getUnknownFloor(now, !isRoute)
+	unknownWatermark := p.getUnknownWatermark(now, !isRoute)
 	for _, record := range message.Records {
-		if !p.isReflector && !p.session.AdmitBinding(&record, isRoute) || isOldBinding(&record, unknownFloor) && p.postponeCopy(&suspectBinding{record}) {
+		if !p.isReflector && !p.session.AdmitBinding(&record, isRoute) || isOldBinding(&record, unknownWatermark) && p.postponeCopy(&unverifiedBinding{record}) {
 			continue
 		}
 		segment := s.getOrCreate(record.VNI)
-		if !isRoute && !p.admitBinding(&segment.Segment, &record, s.retention.floor) {
+		if !isRoute && !p.admitBinding(&segment.Segment, &record, s.retention.watermark) {
 			s.hasRequests = true
 			continue
 		}

@@ -5,7 +5,7 @@ import (
 
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/recovery"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -30,7 +30,7 @@ type Peer struct {
 
 	id          fabric.RouterID
 	server      *Server
-	source      *readiness.Source
+	source      *recovery.Source
 	isReflector bool
 	// startedAt is an instant at or after the peer's start.
 	startedAt fabric.Instant
@@ -54,13 +54,13 @@ type peerSession struct {
 	wasServed bool
 	// acceptsPartialAnswers means that the switch has sent a Readiness that asks for them.
 	acceptsPartialAnswers bool
-	// copyEpochCount counts the values of readiness.CopyEpoch.
+	// copyEpochCount counts the values of recovery.CopyEpoch.
 	copyEpochCount uint32
 	// burstAt is when the switch last sent a route of a rack whose new addresses are not logged.
 	burstAt fabric.Instant
 	// heldMarkers holds those that a reflector has sent while this one restores its table.
 	heldMarkers []wire.Marker
-	// denial collects the verdicts of one event.
+	// denial collects the decisions of one event.
 	denial wire.Denial
 	// hasDropped means that a record since the last call of TakeDropped was not merged.
 	hasDropped bool
@@ -108,8 +108,8 @@ func (p *Peer) Remove(now fabric.Instant) {
 func (p *Peer) OpenSession(session Session) {
 	s := p.server
 	p.session, p.transport = session, session
-	p.stream.stated.Floor = s.retention.floor
-	session.Send(&wire.Introduction{Incarnation: s.incarnation, Floor: s.retention.floor, Cursor: p.cursor})
+	p.stream.stated.Watermark = s.retention.watermark
+	session.Send(&wire.Introduction{Incarnation: s.incarnation, Watermark: s.retention.watermark, Cursor: p.cursor})
 }
 
 // CloseSession keeps the cursor into a reflector's log, and its unmerged offers.
@@ -130,7 +130,7 @@ func (p *Peer) SetSuspended(now fabric.Instant, isSuspended bool) {
 }
 
 // SetAbsence records what the probes show of a peer without a working session.
-func (p *Peer) SetAbsence(now fabric.Instant, evidence readiness.Absence) {
+func (p *Peer) SetAbsence(now fabric.Instant, evidence recovery.Absence) {
 	p.server.Tracker.SetAbsence(now, p.source, evidence)
 }
 
@@ -140,7 +140,7 @@ func (p *Peer) SetExcluded(now fabric.Instant, isExcluded bool) {
 }
 
 // GetProgress returns what the working session has contributed to a recovery.
-func (p *Peer) GetProgress() readiness.Progress { return p.server.Tracker.GetProgress(p.source) }
+func (p *Peer) GetProgress() recovery.Progress { return p.server.Tracker.GetProgress(p.source) }
 
 // IsSkipped reports whether the peer counts as out of reach.
 func (p *Peer) IsSkipped() bool { return p.source.IsSkipped() }
@@ -192,7 +192,7 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 	case *wire.Introduction:
 		return true, p.receiveIntroduction(now, message)
 	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Unsubscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.MarkerAck,
-		*wire.Revocation, *wire.Readiness, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts, *wire.Gaps, *wire.Suspects, *wire.Denial:
+		*wire.Revocation, *wire.Readiness, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts, *wire.Gaps, *wire.UnverifiedRecords, *wire.Denial:
 		if !p.isIntroduced {
 			return true, ErrNotIntroduced
 		}
@@ -208,10 +208,10 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		p.receiveAddresses(now, message)
 	case *wire.Gaps:
 		p.statedGaps = message.Gaps
-	case *wire.Suspects:
+	case *wire.UnverifiedRecords:
 		switch {
 		case !p.isReflector:
-			p.judgeSuspects(now, message)
+			p.judgeUnverifiedRecords(now, message)
 		case message.IsMerged:
 			p.receiveUnproven(message)
 		default:
@@ -224,7 +224,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 			p.receiveNumbering(message)
 		}
 	case *wire.ReceiptRequest:
-		p.relays.isOwed = p.isReflector
+		p.relays.isPending = p.isReflector
 	case *wire.Receipts:
 		p.receiveReceipts(message)
 	case *wire.Bindings:
@@ -251,7 +251,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.Progress:
 		p.recordProgress(message)
 		p.storedAt, p.hasHeardSwitches = message.StoredAt, message.HasHeardSwitches
-		s.mergeFloor(now, message.Floor)
+		s.mergeWatermark(now, message.Watermark)
 	case *wire.Marker:
 		if p.isReflector && !p.receiveMarker(now, message) {
 			return ErrOutstanding
@@ -280,7 +280,7 @@ func (p *Peer) receiveMarker(now fabric.Instant, marker *wire.Marker) bool {
 func (p *Peer) completeSegment(answered wire.SegmentDigest) {
 	pulled := p.pulls[answered.VNI]
 	if digest := pulled.sentDigest; p.completePull(answered.VNI) != noRequest && p.isCopySource && digest != 0 && !pulled.hasOffer && answered.RecordCount != 0 &&
-		p.server.suspects.postponedCount == 0 {
+		p.server.unverifiedRecords.postponedCount == 0 {
 		if s := p.findSegment(answered.VNI); !slices.Contains(s.merged, digest) {
 			s.merged = append(s.merged[max(0, len(s.merged)+1-maxMergedCount):], digest)
 		}
@@ -292,7 +292,7 @@ func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introd
 	if p.isIntroduced {
 		return ErrNotIntroduced
 	}
-	if s.mergeFloor(now, introduction.Floor); p.session == nil {
+	if s.mergeWatermark(now, introduction.Watermark); p.session == nil {
 		return nil
 	}
 	startedAt := now.Add(-introduction.Uptime)

@@ -7,10 +7,10 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 )
 
-// A rack announces every VM on a new link, and its switches probe the suspects that they are asked about. So it denies an
+// A rack announces every VM on a new link, and its switches probe the unverified records that they are asked about. So it denies an
 // address by having a working link for long enough, while the address stays absent.
 
-// denialTime exceeds the 1 s after which a rack repeats an announcement without a verdict.
+// denialTime exceeds the 1 s after which a rack repeats an announcement without a decision.
 const denialTime = 1500 * time.Millisecond
 
 // rackAnswers holds the racks that have had a working link to a reachable switch.
@@ -43,7 +43,7 @@ func (answers rackAnswers) update(now fabric.Instant, linked iter.Seq[fabric.Rac
 	return updated
 }
 
-// postpone follows a route for a suspect of rack, which is therefore still announcing.
+// postpone follows a route for an unverified record of rack, which is therefore still announcing.
 func (answers rackAnswers) postpone(now fabric.Instant, rack fabric.RackID) {
 	if answer := answers[rack]; answer.dueAt != 0 {
 		answers[rack] = rackAnswer{max(answer.dueAt, now.Add(announcementTime)), answer.answeredAt}

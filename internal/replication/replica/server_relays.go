@@ -22,8 +22,8 @@ type relays struct {
 	// receipts is the peer's last answer. It is about the changes below askedEnd, the log's count at the last request.
 	receipts []wire.Receipt
 	askedEnd uint64
-	// isAwaited means that the peer has not answered that request, and isOwed that this reflector has not answered the peer's.
-	isAwaited, isOwed bool
+	// isAwaited means that the peer has not answered that request, and isPending that this reflector has not answered the peer's.
+	isAwaited, isPending bool
 	// numberedCount is the number of records of the peer's last Numbering that have not arrived.
 	numberedCount int
 }
@@ -53,11 +53,11 @@ func (p *Peer) receiveReceipts(message *wire.Receipts) {
 
 // answerReceiptRequest tells the peer which changes of the other reflectors this table has merged, if it has asked.
 func (p *Peer) answerReceiptRequest() {
-	if !p.relays.isOwed {
+	if !p.relays.isPending {
 		return
 	}
 	answer := &p.server.receipts
-	answer.Ranges, p.relays.isOwed = answer.Ranges[:0], false
+	answer.Ranges, p.relays.isPending = answer.Ranges[:0], false
 	for _, origin := range p.server.reflectors {
 		if origin != p && origin.merged.First < origin.merged.End && len(answer.Ranges) < wire.MaxReceiptCount {
 			answer.Ranges = append(answer.Ranges, origin.merged)

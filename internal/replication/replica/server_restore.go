@@ -15,7 +15,7 @@ import (
 
 type restoreState struct {
 	isActive bool
-	// verifiedAt is the disk's. The records that are restored under a later floor may have been deleted.
+	// verifiedAt is the disk's. The records that are restored under a later watermark may have been deleted.
 	verifiedAt fabric.Timestamp
 	// origin describes the records of the disk.
 	origin wire.Origin
@@ -30,7 +30,7 @@ type Conflict struct {
 // BeginRestore takes over the disk's collection state, before any session.
 func (s *Server) BeginRestore(metadata node.StoreMetadata) {
 	r, stored := &s.retention, metadata.Retention
-	r.floor, r.verifiedAt, r.gaps, r.storedAt = stored.Horizon, max(stored.VerifiedAt, stored.Horizon), stored.Gaps, stored.VerifiedAt
+	r.watermark, r.verifiedAt, r.gaps, r.storedAt = stored.Watermark, max(stored.VerifiedAt, stored.Watermark), stored.Gaps, stored.VerifiedAt
 	held := fabric.Span{End: stored.VerifiedAt}
 	if metadata.SavedAt > stored.VerifiedAt.Add(s.config.TombstoneRetention/2) {
 		// A reflector was absent, so the disk may have the only copy of a record that was accepted long after its claim.
@@ -43,15 +43,15 @@ func (s *Server) BeginRestore(metadata node.StoreMetadata) {
 func (s *Server) IsRestoring() bool { return s.restore.isActive }
 
 // RestoreTable takes over the disk's addresses of one tenant segment, without a call of the host. discarded
-// holds those that are behind the floor, and are suspects now.
+// holds those that are behind the watermark, and are unverified records now.
 func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, discarded []fabric.Address) {
-	if floor := s.retention.floor; floor > s.restore.verifiedAt {
+	if watermark := s.retention.watermark; watermark > s.restore.verifiedAt {
 		loaded.DeleteFunc(func(record *fabric.Address, _ bool) bool {
-			if isOldAddress(record, floor) {
+			if isOldAddress(record, watermark) {
 				discarded = append(discarded, *record)
-				s.addOwnSuspect(&suspectAddress{*record})
+				s.addOwnUnverifiedRecord(&unverifiedAddress{*record})
 			}
-			return isOldAddress(record, floor)
+			return isOldAddress(record, watermark)
 		})
 	}
 	segment := s.getOrCreate(loaded.VNI())
@@ -74,10 +74,10 @@ func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, disca
 
 // RestoreBinding takes over a binding from the disk. It returns the one that it has replaced, which may have no rack.
 func (s *Server) RestoreBinding(record *fabric.Binding) (previous fabric.Binding, isApplied bool) {
-	if s.retention.floor > s.restore.verifiedAt && isOldBinding(record, s.retention.floor) {
+	if s.retention.watermark > s.restore.verifiedAt && isOldBinding(record, s.retention.watermark) {
 		// The next commit deletes it from the disk.
 		s.host.RecordBinding(record, record)
-		s.addOwnSuspect(&suspectBinding{*record})
+		s.addOwnUnverifiedRecord(&unverifiedBinding{*record})
 		return previous, false
 	}
 	return s.getOrCreate(record.VNI).MergeBinding(record)
@@ -86,7 +86,7 @@ func (s *Server) RestoreBinding(record *fabric.Binding) (previous fabric.Binding
 // FinishRestore starts the recovery. Without isIntact the disk has lost a part, so it proves nothing about tombstones.
 func (s *Server) FinishRestore(now fabric.Instant, isIntact bool) {
 	if r := &s.retention; !isIntact {
-		r.history, r.storedAt = history{}.skipTo(r.floor), 0
+		r.history, r.storedAt = history{}.skipTo(r.watermark), 0
 	}
 	s.restore.isActive, s.hasRequests = false, true
 	for _, p := range s.reflectors {

@@ -11,24 +11,24 @@ import (
 )
 
 const (
-	// retentionSteps is how often per retention period the floor advances. It advances to the same values on
+	// retentionSteps is how often per retention period the watermark advances. It advances to the same values on
 	// every reflector, so that tables differ in their tombstones only briefly.
 	retentionSteps = 4
 	// MaxSwitchAbsence bounds the time for which reflectors that have lost their tables wait for a switch.
 	MaxSwitchAbsence = time.Hour
 )
 
-// retention is a Server's collection state. The table is never behind: floor is at most verifiedAt.
+// retention is a Server's collection state. The table is never behind: watermark is at most verifiedAt.
 type retention struct {
-	floor fabric.Timestamp
+	watermark fabric.Timestamp
 	history
 	// storedAt is the verifiedAt of the disk.
 	storedAt fabric.Timestamp
 	// proposal becomes verifiedAt once the mesh has been flushed since its instant.
 	proposal timedValue
-	// candidates holds the rising values that every reflector has stored. Each becomes the floor a retention after its instant.
+	// candidates holds the rising values that every reflector has stored. Each becomes the watermark a retention after its instant.
 	candidates []timedValue
-	// An old disk or switch may be behind a floor that only a switch knows. So verifiedAt advances only if it has been
+	// An old disk or switch may be behind a watermark that only a switch knows. So verifiedAt advances only if it has been
 	// too recent for that (isContinuous), or once every reflector has heard every switch.
 	isContinuous, hasHeardSwitches bool
 	// isHistoryNew means that no reflector had a verified table when this one was first verified.
@@ -40,7 +40,7 @@ type retention struct {
 	// continuity is the end of the retention of the last verifiedAt that was within it at its instant. A clock that
 	// steps forward shows that it was older.
 	continuity timedValue
-	// routed holds the routes accepted meanwhile under an old number. They are new, whatever floor turns up.
+	// routed holds the routes accepted meanwhile under an old number. They are new, whatever watermark turns up.
 	routed     map[fabric.Key]fabric.Sequence
 	startedAt  fabric.Instant
 	collection collection
@@ -55,7 +55,7 @@ type timedValue struct {
 
 // GetRetention returns what a disk with the whole table may record.
 func (s *Server) GetRetention() node.Retention {
-	return node.Retention{VerifiedAt: s.retention.verifiedAt, Horizon: s.retention.floor, Gaps: s.retention.gaps}
+	return node.Retention{VerifiedAt: s.retention.verifiedAt, Watermark: s.retention.watermark, Gaps: s.retention.gaps}
 }
 
 // IsContinuous reports whether this table descends from one that has recently had every tombstone. Otherwise
@@ -67,7 +67,7 @@ func (s *Server) getHistory() history {
 	if s.IsRestoring() {
 		return history{}
 	}
-	return s.retention.getProven(s.retention.floor)
+	return s.retention.getProven(s.retention.watermark)
 }
 
 // SetTombstoneRetention replaces ServerConfig.TombstoneRetention, also for the tombstones that wait for their collection.
@@ -91,12 +91,12 @@ func (s *Server) SetEveryTableLost(now fabric.Instant, isLost bool) {
 }
 
 // HasLostRecords reports whether this table and those of the connected reflectors have all missed a collection.
-func (s *Server) HasLostRecords() bool { return s.retention.floor != 0 && !s.hasVerifiedTable() }
+func (s *Server) HasLostRecords() bool { return s.retention.watermark != 0 && !s.hasVerifiedTable() }
 
-// hasVerifiedTable reports whether this reflector or a connected one has been verified beyond the floor.
+// hasVerifiedTable reports whether this reflector or a connected one has been verified beyond the watermark.
 func (s *Server) hasVerifiedTable() bool {
 	r := &s.retention
-	return r.verifiedAt > r.floor || slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return p.verifiedAt > r.floor })
+	return r.verifiedAt > r.watermark || slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return p.verifiedAt > r.watermark })
 }
 
 // MayLackOldRecords reports whether an old record may be only on a switch: no reflector in reach is verified, or none
@@ -108,18 +108,18 @@ func (s *Server) MayLackOldRecords() bool {
 // MayHaveMissedCollection reports whether no reflector has a verified table, and the switches that were heard have supplied
 // records that may have been deleted and collected since they last had a reflector. Only an unheard switch can know that.
 func (s *Server) MayHaveMissedCollection(now fabric.Instant) bool {
-	return s.retention.oldestCopy != 0 && s.retention.oldestCopy < s.getUnknownFloor(now) && !s.hasVerifiedTable()
+	return s.retention.oldestCopy != 0 && s.retention.oldestCopy < s.getUnknownWatermark(now) && !s.hasVerifiedTable()
 }
 
-// getUnknownFloor returns the highest floor that only an unheard switch may know, or zero.
-func (s *Server) getUnknownFloor(now fabric.Instant) fabric.Timestamp {
+// getUnknownWatermark returns the highest watermark that only an unheard switch may know, or zero.
+func (s *Server) getUnknownWatermark(now fabric.Instant) fabric.Timestamp {
 	r, duration := &s.retention, s.config.TombstoneRetention
-	// A table that knows the floor f has been verified up to a retention after f.
-	maxFloor := s.host.ReadClock(r.startedAt).Add(-duration)
-	if r.floor.Add(duration+duration/retentionSteps) >= maxFloor || !s.MayLackOldRecords() || s.hasMeshHeardSwitches() || now.Sub(r.startedAt) >= MaxSwitchAbsence {
+	// A table that knows the watermark f has been verified up to a retention after f.
+	maxWatermark := s.host.ReadClock(r.startedAt).Add(-duration)
+	if r.watermark.Add(duration+duration/retentionSteps) >= maxWatermark || !s.MayLackOldRecords() || s.hasMeshHeardSwitches() || now.Sub(r.startedAt) >= MaxSwitchAbsence {
 		return 0
 	}
-	return maxFloor
+	return maxWatermark
 }
 
 // recordCopy precedes the merge of a copy into segment. A record that the table has may be a route, which a rack has just confirmed.
@@ -149,20 +149,20 @@ func (s *Server) recordRoute(now fabric.Instant, route *fabric.Address) {
 	}
 }
 
-// mergeFloor makes suspects of the old records of a table that has missed a collection, and recovers again.
-func (s *Server) mergeFloor(now fabric.Instant, floor fabric.Timestamp) {
+// mergeWatermark makes suspects of the old records of a table that has missed a collection, and recovers again.
+func (s *Server) mergeWatermark(now fabric.Instant, watermark fabric.Timestamp) {
 	r := &s.retention
-	if r.floor = max(r.floor, floor); floor <= r.verifiedAt {
+	if r.watermark = max(r.watermark, watermark); watermark <= r.verifiedAt {
 		return
 	}
-	r.history = r.skipTo(floor)
+	r.history = r.skipTo(watermark)
 	isOld := func(record *fabric.Address) bool {
 		sequence, isRouted := r.routed[record.Key]
-		return isOldAddress(record, floor) && (!isRouted || sequence != record.Sequence)
+		return isOldAddress(record, watermark) && (!isRouted || sequence != record.Sequence)
 	}
 	hasOld := func(vni fabric.VNI) bool {
 		segment := s.GetTable(vni)
-		return segment.ContainsFunc(isOld) || slices.ContainsFunc(segment.Bindings.List(), func(record fabric.Binding) bool { return isOldBinding(&record, floor) })
+		return segment.ContainsFunc(isOld) || slices.ContainsFunc(segment.Bindings.List(), func(record fabric.Binding) bool { return isOldBinding(&record, watermark) })
 	}
 	if !slices.ContainsFunc(s.ListVNIs(), hasOld) {
 		if !s.Tracker.HasRecovered() {
@@ -176,15 +176,15 @@ func (s *Server) mergeFloor(now fabric.Instant, floor fabric.Timestamp) {
 		segment := s.segments.Get(vni)
 		segment.merged = nil
 		for _, record := range listAddresses(&segment.Segment, isOld) {
-			s.addOwnSuspect(&suspectAddress{record})
+			s.addOwnUnverifiedRecord(&unverifiedAddress{record})
 		}
 		for _, record := range segment.Bindings.List() {
-			if isOldBinding(&record, floor) {
-				s.addOwnSuspect(&suspectBinding{record})
+			if isOldBinding(&record, watermark) {
+				s.addOwnUnverifiedRecord(&unverifiedBinding{record})
 			}
 		}
 		segment.DeleteFunc(s.makeDeleter(now, isOld))
-		segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return isOldBinding(record, floor) }))
+		segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return isOldBinding(record, watermark) }))
 	}
 	for _, p := range s.peers {
 		p.merged = wire.Receipt{}
@@ -224,8 +224,8 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 		r.hasHeardSwitches = !slices.ContainsFunc(s.peers, isUnheard) || now.Sub(r.startedAt) >= MaxSwitchAbsence
 	}
 	for _, p := range s.reflectors {
-		// The own history covers the records that are suspects now, so it must prove nothing until they are decided.
-		if (p.verifiedAt > r.verifiedAt || p.verifiedAt == r.verifiedAt && p.gaps != r.gaps) && p.IsReconciled() && !s.suspects.hasOwnRecords {
+		// The own history covers the records that are unverified records now, so it must prove nothing until they are decided.
+		if (p.verifiedAt > r.verifiedAt || p.verifiedAt == r.verifiedAt && p.gaps != r.gaps) && p.IsReconciled() && !s.unverifiedRecords.hasOwnRecords {
 			r.history = r.join(p.history)
 		}
 	}
@@ -242,14 +242,14 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 		// A switch that is verified only within a gap has no record that an absence could disprove.
 		proposed = clock
 	}
-	// A table that was never verified knows no floor, as at a fabric's first start.
+	// A table that was never verified knows no watermark, as at a fabric's first start.
 	if r.proposal.value <= r.verifiedAt && proposed > r.verifiedAt && (r.isContinuous || r.verifiedAt == 0 || s.hasMeshHeardSwitches()) {
 		r.proposal = timedValue{proposed, now}
 		s.Tracker.FlushMesh(now)
 	}
 	isAhead := func(p *Peer) bool { return p.verifiedAt > r.verifiedAt }
 	if r.proposal.value > r.verifiedAt && s.Tracker.GetMeshFlushTime() >= r.proposal.at && !slices.ContainsFunc(s.reflectors, isAhead) {
-		r.isHistoryNew = r.isHistoryNew || r.verifiedAt <= r.floor
+		r.isHistoryNew = r.isHistoryNew || r.verifiedAt <= r.watermark
 		r.gaps = r.gaps.Add(fabric.Span{Start: r.verifiedAt, End: lostAt})
 		r.verifiedAt = r.proposal.value
 	}
@@ -268,44 +268,44 @@ func (s *Server) hasMeshHeardSwitches() bool {
 	return s.retention.hasHeardSwitches && !slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return !p.hasHeardSwitches })
 }
 
-// advanceFloor raises the floor to 1 ns below what every reflector has stored for a whole retention period. Each switch
-// that was connected in that period has been told. So verifiedAt equals the floor only after mergeFloor has raised it,
+// advanceWatermark raises the watermark to 1 ns below what every reflector has stored for a whole retention period. Each switch
+// that was connected in that period has been told. So verifiedAt equals the watermark only after mergeWatermark has raised it,
 // which tells a table that may have discarded live records from one that an absent reflector keeps from being verified.
-func (s *Server) advanceFloor(now fabric.Instant) {
+func (s *Server) advanceWatermark(now fabric.Instant) {
 	r := &s.retention
 	storedByAll := min(r.storedAt, r.verifiedAt)
 	for _, p := range s.reflectors {
 		storedByAll = min(storedByAll, p.storedAt)
 	}
-	maxFloor := storedByAll - 1
+	maxWatermark := storedByAll - 1
 	r.candidates = slices.DeleteFunc(r.candidates, func(candidate timedValue) bool {
-		if candidate.value <= maxFloor && now.Sub(candidate.at) >= s.config.TombstoneRetention {
-			r.floor = max(r.floor, candidate.value)
+		if candidate.value <= maxWatermark && now.Sub(candidate.at) >= s.config.TombstoneRetention {
+			r.watermark = max(r.watermark, candidate.value)
 		}
-		return candidate.value > maxFloor || candidate.value <= r.floor
+		return candidate.value > maxWatermark || candidate.value <= r.watermark
 	})
-	if last := len(r.candidates) - 1; maxFloor > r.floor && (last < 0 || maxFloor > r.candidates[last].value) {
-		r.candidates = append(r.candidates, timedValue{maxFloor, now})
+	if last := len(r.candidates) - 1; maxWatermark > r.watermark && (last < 0 || maxWatermark > r.candidates[last].value) {
+		r.candidates = append(r.candidates, timedValue{maxWatermark, now})
 	}
 }
 
 func (s *Server) collectTombstones(now fabric.Instant) (hasWork bool) {
-	c, floor := &s.retention.collection, s.retention.floor
+	c, watermark := &s.retention.collection, s.retention.watermark
 	for _, p := range s.reflectors {
-		if p.requestHidden(floor, func(vni fabric.VNI) { s.collectSegment(now, s.segments.Get(vni), floor) }) {
+		if p.requestHidden(watermark, func(vni fabric.VNI) { s.collectSegment(now, s.segments.Get(vni), watermark) }) {
 			s.hasRequests, hasWork = true, true
 		}
 	}
-	return c.advance(floor, s.config.Parameters.CollectionBudget, s.ListVNIs, func(vni fabric.VNI) int {
+	return c.advance(watermark, s.config.Parameters.CollectionBudget, s.ListVNIs, func(vni fabric.VNI) int {
 		segment := s.segments.Get(vni)
 		cost := getScanCost(&segment.Segment)
-		s.collectSegment(now, segment, c.floor)
+		s.collectSegment(now, segment, c.watermark)
 		s.deleteIfUnused(segment)
 		return cost
 	}) || hasWork
 }
 
-func (s *Server) collectSegment(now fabric.Instant, segment *serverSegment, floor fabric.Timestamp) {
-	segment.DeleteTombstonesFunc(s.makeDeleter(now, func(record *fabric.Address) bool { return record.IsCollectable(floor) }))
-	segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return segment.IsBindingCollectable(record, floor) }))
+func (s *Server) collectSegment(now fabric.Instant, segment *serverSegment, watermark fabric.Timestamp) {
+	segment.DeleteTombstonesFunc(s.makeDeleter(now, func(record *fabric.Address) bool { return record.IsCollectable(watermark) }))
+	segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return segment.IsBindingCollectable(record, watermark) }))
 }

@@ -5,7 +5,7 @@ import (
 
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/replication/readiness"
+	"bilvane.example/evpn/internal/replication/recovery"
 )
 
 // A move that needs a join does not wait for the whole table. The joins that have arrived share one scoped round.
@@ -13,11 +13,11 @@ import (
 // advanceScope releases the joins whose round has ended, and starts the next round.
 func (s *Server) advanceScope(now fabric.Instant) (hasStarted bool) {
 	switch s.Tracker.TakeScopeState() {
-	case readiness.ScopeProven:
+	case recovery.ScopeProven:
 		s.moveScopedJoins(provenJoinPriority)
-	case readiness.ScopeAbandoned:
+	case recovery.ScopeAbandoned:
 		s.moveScopedJoins(shortJoinPriority)
-	case readiness.NoScope, readiness.ScopePending:
+	case recovery.NoScope, recovery.ScopePending:
 	}
 	if len(s.urgent) > 0 && !s.Tracker.HasScopes() {
 		for _, segment := range s.urgent {
@@ -92,7 +92,7 @@ func (p *Peer) offerScope(scope []fabric.VNI) {
 	}
 }
 
-// IsSegmentReconciled implements readiness.Channel.
+// IsSegmentReconciled implements recovery.Channel.
 func (p *Peer) IsSegmentReconciled(vni fabric.VNI) bool {
 	_, isPulling := p.pulls[vni]
 	return !isPulling

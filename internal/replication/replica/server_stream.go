@@ -14,9 +14,9 @@ type stream struct {
 	index, eagerIndex uint64
 	// A change below replayEnd is sent only if it is current: the peer may have collected its tombstone.
 	replayEnd uint64
-	// offeredCount is that of wire.Cursor. owedSince is when it was first found behind, or zero.
+	// offeredCount is that of wire.Cursor. pendingSince is when it was first found behind, or zero.
 	offeredCount uint64
-	owedSince    fabric.Instant
+	pendingSince fabric.Instant
 	stated       wire.Progress
 	statedGaps   fabric.Gaps
 }
@@ -91,14 +91,14 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 		p.flushWithoutOffers()
 		return
 	}
-	if st.owedSince == 0 {
-		st.owedSince = now
+	if st.pendingSince == 0 {
+		st.pendingSince = now
 	}
 	quietTime, maxDelay := s.getQuietTime(), p.parameters.MaxOfferDelay
 	if isStandby {
 		quietTime, maxDelay = 4*quietTime, 2*maxDelay
 	}
-	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay
+	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.pendingSince) >= maxDelay
 	if p.isOfferPremature() {
 		p.flush(isDue && !s.isLoading() && (s.unlogged.count > 1 || s.log.first > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
 	} else if p.flush(isDue || st.offeredCount == 0); !isStandby && !p.isReflector {
@@ -114,7 +114,7 @@ func (p *Peer) isOfferPremature() bool {
 // getProgress returns what the stream may state behind every change and offer, with the cursor that it has last stated.
 func (p *Peer) getProgress() wire.Progress {
 	r := &p.server.retention
-	progress := wire.Progress{Cursor: p.stream.stated.Cursor, Floor: r.floor, VerifiedAt: r.verifiedAt}
+	progress := wire.Progress{Cursor: p.stream.stated.Cursor, Watermark: r.watermark, VerifiedAt: r.verifiedAt}
 	if p.isReflector && !p.server.IsRestoring() {
 		progress.StoredAt, progress.HasHeardSwitches = r.storedAt, r.hasHeardSwitches
 	}
@@ -141,7 +141,7 @@ func (p *Peer) flush(shouldOffer bool) {
 	progress := p.getProgress()
 	isWithheld := !shouldOffer && p.isOfferPremature()
 	if isWithheld {
-		progress.VerifiedAt = max(st.stated.VerifiedAt, progress.Floor)
+		progress.VerifiedAt = max(st.stated.VerifiedAt, progress.Watermark)
 	}
 	isDue := progress != st.stated || p.isReflector && !isWithheld && st.statedGaps != s.retention.gaps
 	if (shouldOffer || isDue && !isWithheld) && st.offeredCount != s.unlogged.count {
@@ -166,9 +166,9 @@ func (p *Peer) stateCursor(progress wire.Progress, hasSent, isDue bool) {
 	}
 }
 
-// stateFloor precedes records or requests that rely on the current floor.
-func (p *Peer) stateFloor() {
-	if p.stream.stated.Floor != p.server.retention.floor {
+// stateWatermark precedes records or requests that rely on the current watermark.
+func (p *Peer) stateWatermark() {
+	if p.stream.stated.Watermark != p.server.retention.watermark {
 		p.flush(false)
 	}
 }
@@ -246,7 +246,7 @@ func (p *Peer) sendOffers(endCount uint64) {
 		}
 	}
 	if st.offeredCount = endCount; endCount == s.unlogged.count {
-		st.owedSince = 0
+		st.pendingSince = 0
 	}
 	if len(offer.Segments) > 0 {
 		p.transport.Send(&offer)
@@ -259,7 +259,7 @@ func (p *Peer) sendOffers(endCount uint64) {
 // SendRecords sends the current records of keys. The result is valid until the next call of the Server.
 func (p *Peer) SendRecords(keys []fabric.Key) []fabric.Address {
 	s := p.server
-	p.stateFloor()
+	p.stateWatermark()
 	s.output.reset()
 	for _, key := range keys {
 		if record, isKnown := s.GetAddress(key); isKnown {
@@ -272,7 +272,7 @@ func (p *Peer) SendRecords(keys []fabric.Key) []fabric.Address {
 
 // SendMarker implements readiness.Channel.
 func (p *Peer) SendMarker(marker *wire.Marker) {
-	if p.stateFloor(); !p.isReflector {
+	if p.stateWatermark(); !p.isReflector {
 		// The switch need not return what it is sent first.
 		p.flush(false)
 		p.updateCopyEpoch()
@@ -315,8 +315,8 @@ func (p *Peer) updateReadiness(budget *int) {
 	var unreached []fabric.RouterID
 	isComplete := tracker.IsProvisionallyComplete(p.startedAt)
 	isProvisional := isComplete && !tracker.IsComplete(p.startedAt) || !isComplete && p.acceptsPartialAnswers && tracker.IsPartiallyComplete(p.startedAt)
-	// The joins of a switch that is served already do not wait for the suspects of another.
-	if p.server.suspects.hasOwnRecords || len(p.server.suspects.byKey) > 0 && !p.wasServed {
+	// The joins of a switch that is served already do not wait for the unverified records of another.
+	if p.server.unverifiedRecords.hasOwnRecords || len(p.server.unverifiedRecords.byKey) > 0 && !p.wasServed {
 		isComplete, isProvisional = false, false
 	}
 	if isComplete {

@@ -8,14 +8,14 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 )
 
-// A suspect that is merged without evidence stays unproven until every switch is heard, because an absent one may have
+// An unverified record that is merged without evidence stays unproven until every switch is heard, because an absent one may have
 // seen its deletion. Each peer learns that before it gets the record, so such a switch withdraws it and never forwards by it.
 
 // unprovenRecords holds at most maxInquiryCount records, each with the origin of its suspicion.
-type unprovenRecords map[suspectKey]unprovenRecord
+type unprovenRecords map[unverifiedKey]unprovenRecord
 
 type unprovenRecord struct {
-	record suspect
+	record unverifiedRecord
 	origin wire.Origin
 }
 
@@ -33,7 +33,7 @@ func (set *unprovenRecords) add(entry unprovenRecord) (isAdded bool) {
 }
 
 func (set unprovenRecords) listSorted() (entries []unprovenRecord) {
-	for _, key := range slices.SortedFunc(maps.Keys(set), suspectKey.compare) {
+	for _, key := range slices.SortedFunc(maps.Keys(set), unverifiedKey.compare) {
 		entries = append(entries, set[key])
 	}
 	return entries
@@ -53,9 +53,9 @@ func (s *Server) recordUnproven(entries []unprovenRecord, includesMesh bool) {
 	}
 }
 
-func (p *Peer) receiveUnproven(message *wire.Suspects) {
+func (p *Peer) receiveUnproven(message *wire.UnverifiedRecords) {
 	var entries []unprovenRecord
-	for record := range listSuspects(&message.Records) {
+	for record := range listUnverifiedRecords(&message.Records) {
 		entries = append(entries, unprovenRecord{record, message.Origin})
 	}
 	p.server.recordUnproven(entries, false)
@@ -64,7 +64,7 @@ func (p *Peer) receiveUnproven(message *wire.Suspects) {
 func (p *Peer) sendUnproven(entries []unprovenRecord) {
 	for len(entries) > 0 {
 		origin := entries[0].origin
-		message := wire.Suspects{Origin: origin}
+		message := wire.UnverifiedRecords{Origin: origin}
 		for ; len(entries) > 0 && entries[0].origin == origin; entries = entries[1:] {
 			if record := entries[0].record; p.mayJudge(record) {
 				record.appendTo(&message.Records)
@@ -77,7 +77,7 @@ func (p *Peer) sendUnproven(entries []unprovenRecord) {
 }
 
 // withdrawUnproven follows a replica's denial of denied.
-func (s *Server) withdrawUnproven(now fabric.Instant, denied suspect) {
+func (s *Server) withdrawUnproven(now fabric.Instant, denied unverifiedRecord) {
 	if known, isKnown := s.unproven[denied.getKey()]; isKnown && known.record.getClaimTime() <= denied.getClaimTime() {
 		delete(s.unproven, denied.getKey())
 		known.record.withdraw(now, s)

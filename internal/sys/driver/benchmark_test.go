@@ -48,14 +48,14 @@ func BenchmarkFanOut(b *testing.B) {
 		}
 		return fabric.Never
 	}})
-	prober, probe := dialDriver(b, server), make([]byte, 1)
+	neighborCache, probe := dialDriver(b, server), make([]byte, 1)
 	var total time.Duration
 	probeCount := 0
 	for ; probeCount == 0 || len(finished) < clientCount; probeCount++ {
 		start := time.Now()
-		_, err := prober.Write(probe)
+		_, err := neighborCache.Write(probe)
 		requireNoError(b, err)
-		_, err = prober.Read(probe)
+		_, err = neighborCache.Read(probe)
 		requireNoError(b, err)
 		total += time.Since(start)
 		time.Sleep(time.Millisecond)

@@ -151,7 +151,7 @@ func (db *database) enableCommits(options Options, compactor *compactor, segment
 // checkFiles returns the first write error. The loss of a file counts as one.
 func (db *database) checkFiles() error {
 	_ = db.disk.runWrite(func() error {
-		if err := db.disk.files.checkPresence(db.disk.FS); err != nil {
+		if err := db.disk.files.checkLastSeen(db.disk.FS); err != nil {
 			return err
 		}
 		return checkSameFile(db.disk.FS, filepath.Join(db.path, markerFileName), db.marker.file)

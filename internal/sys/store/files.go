@@ -68,8 +68,8 @@ func (files *fileSet) removeUnreferenced(disk vfs.FS) {
 	}
 }
 
-// checkPresence returns an error if another process has deleted or moved a file.
-func (files *fileSet) checkPresence(disk vfs.FS) error {
+// checkLastSeen returns an error if another process has deleted or moved a file.
+func (files *fileSet) checkLastSeen(disk vfs.FS) error {
 	files.mutex.Lock()
 	expected := slices.Collect(maps.Keys(files.names))
 	files.mutex.Unlock()

@@ -149,7 +149,7 @@ func encodeMetadataKey(commitNumber uint64) []byte {
 func encodeMetadataValue(metadata node.StoreMetadata) []byte {
 	data := binary.BigEndian.AppendUint64(nil, uint64(metadata.SavedAt))
 	data = binary.BigEndian.AppendUint64(data, uint64(metadata.Retention.VerifiedAt))
-	return append(binary.BigEndian.AppendUint64(data, uint64(metadata.Retention.Horizon)), metadata.Retention.Gaps...)
+	return append(binary.BigEndian.AppendUint64(data, uint64(metadata.Retention.Watermark)), metadata.Retention.Gaps...)
 }
 
 func decodeMetadata(key, value []byte) (commitNumber uint64, metadata node.StoreMetadata, err error) {
@@ -160,6 +160,6 @@ func decodeMetadata(key, value []byte) (commitNumber uint64, metadata node.Store
 	}
 	metadata.SavedAt = fabric.Timestamp(binary.BigEndian.Uint64(value))
 	metadata.Retention.VerifiedAt = fabric.Timestamp(binary.BigEndian.Uint64(value[8:]))
-	metadata.Retention.Horizon, metadata.Retention.Gaps = fabric.Timestamp(binary.BigEndian.Uint64(value[16:])), gaps
+	metadata.Retention.Watermark, metadata.Retention.Gaps = fabric.Timestamp(binary.BigEndian.Uint64(value[16:])), gaps
 	return binary.BigEndian.Uint64(key[1:]), metadata, nil
 }

@@ -90,7 +90,7 @@ func (expected *model) generateBatch() *node.StoreBatch {
 	random, number := expected.random, fabric.Timestamp(len(expected.tables))
 	batch := &node.StoreBatch{
 		Clear:    random.IntN(25) == 0,
-		Metadata: node.StoreMetadata{SavedAt: number, Retention: node.Retention{VerifiedAt: 2 * number, Horizon: -number}},
+		Metadata: node.StoreMetadata{SavedAt: number, Retention: node.Retention{VerifiedAt: 2 * number, Watermark: -number}},
 	}
 	table := maps.Clone(expected.tables[number-1])
 	if batch.Clear {
@@ -134,7 +134,7 @@ func (expected *model) commitBatches(t *testing.T, store testStore, count int) {
 func (expected *model) checkContents(t *testing.T, contents Contents, minimum int) {
 	t.Helper()
 	number := contents.Metadata.SavedAt
-	if int(number) < minimum || contents.Metadata.Retention != (node.Retention{VerifiedAt: 2 * number, Horizon: -number}) {
+	if int(number) < minimum || contents.Metadata.Retention != (node.Retention{VerifiedAt: 2 * number, Watermark: -number}) {
 		t.Fatalf("restored metadata %+v, expected that of batch %d or later", contents.Metadata, minimum)
 	}
 	addresses := slices.SortedFunc(maps.Values(expected.tables[number]), func(left, right fabric.Address) int { return left.Compare(right.Key) })

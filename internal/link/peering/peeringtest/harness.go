@@ -177,9 +177,9 @@ func (h *Harness) exchangeDatagrams(p *Peer) {
 			new(peering.Contact).Receive(peerNetwork{h, p}, p.Endpoint, payload, false)
 		}
 	}
-	// The allowance disables the peer's own detection, so that only the machine decides on a failure.
+	// The grace period disables the peer's own detection, so that only the machine decides on a failure.
 	// BFD starts one step late, when the machine's session is established too.
-	if _, err := p.RunTimers(h.Now, bfd.Allowance{Until: h.Now.Add(time.Hour)}, h.Now > p.EstablishedAt); err != nil {
+	if _, err := p.RunTimers(h.Now, bfd.GracePeriod{Until: h.Now.Add(time.Hour)}, h.Now > p.EstablishedAt); err != nil {
 		h.Disconnect(p)
 	}
 }

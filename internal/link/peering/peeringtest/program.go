@@ -90,7 +90,7 @@ func ListSampleMessages(address fabric.Address, attachment fabric.Attachment) []
 		&wire.AttachmentRequest{Digests: []uint32{0, 1}}, &wire.Unsubscribe{VNIs: vnis}, &wire.Hello{Racks: []fabric.RackID{address.Rack}, ImportsAll: true},
 		&wire.Status{IsServing: true, HasView: true, Component: ids}, &wire.Lease{Epoch: 1, Token: 1, IsStandby: true},
 		// The last two may close the session.
-		&wire.Progress{Cursor: cursor, Floor: WallClock - 1, VerifiedAt: WallClock, StoredAt: WallClock, HasHeardSwitches: true},
-		&wire.Introduction{Incarnation: 2, Uptime: time.Second, Floor: 1, Cursor: cursor},
+		&wire.Progress{Cursor: cursor, Watermark: WallClock - 1, VerifiedAt: WallClock, StoredAt: WallClock, HasHeardSwitches: true},
+		&wire.Introduction{Incarnation: 2, Uptime: time.Second, Watermark: 1, Cursor: cursor},
 	}
 }

@@ -1,0 +1,529 @@
+package learning
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/edge/forwarding"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
+)
+
+const (
+	// One tenant segment gets at most half of the tasks, and of each scan.
+	maxBindingTasks = 1 << 16
+	// The tasks are scanned at most every bindingScanInterval, on wake-ups that happen anyway, and at
+	// most taskBudget of them run in one scan.
+	bindingScanInterval = 10 * time.Millisecond
+	// A claim is probed at doubling intervals for ClaimLifetime, which outlasts duplicate address detection.
+	ClaimLifetime = 5 * time.Second
+	// contestedProbeInterval lets the search for the remaining owner of a reclaimed IP end within a second.
+	contestedProbeInterval = 400 * time.Millisecond
+	// duplicateLogInterval bounds the log of duplicate IP addresses per rack.
+	duplicateLogInterval = 10 * time.Second
+)
+
+type bindingPurpose uint8
+
+const (
+	// bindingConfirm follows a frame in which a MAC used an IP.
+	bindingConfirm bindingPurpose = iota
+	// bindingReclaim follows a record that takes an IP from a MAC in one of this switch's racks.
+	bindingReclaim
+	// bindingRefresh checks that a MAC still has an IP.
+	bindingRefresh
+	// bindingVerify does the same within a second, after a request for the IP was not flooded.
+	bindingVerify
+)
+
+// isClaim reports whether the task may take an IP for its MAC. The others check a record that exists.
+func (purpose bindingPurpose) isClaim() bool { return purpose < bindingRefresh }
+
+// bindingTask is the work in progress on one IP of one localKey. That has at most one claim and one check:
+// an unanswered claim withdraws nothing, so it cannot stand in for a verification.
+type bindingTask struct {
+	localKey
+	ip      fabric.IP
+	link    *links.Link
+	segment *tenants.Segment
+	purpose bindingPurpose
+	round   int
+	nonce   uint32
+	// sequence is the number that an answer to the current round entitles the switch to advertise, and
+	// isNumbered means that the round waits for the clock to pass it.
+	sequence   fabric.Sequence
+	isNumbered bool
+	// claimedAt is the fabric time of the frame behind a confirmation, and ownerSequence the number that
+	// the MAC's address had then.
+	claimedAt, ownerSequence fabric.Sequence
+	// advertised is the first number that the task advertised, or zero.
+	advertised       fabric.Sequence
+	dueAt, expiresAt fabric.Instant
+	// nextSearchAt is the earliest time at which a request may cause another broadcast probe.
+	nextSearchAt fabric.Instant
+	// A finished reclaim stays until expiresAt, so that two MACs with one IP do not take turns forever.
+	isFinished bool
+	// isAdopted means that advertised is the number of a sibling, whose record has finished this reclaim.
+	isAdopted bool
+	// hasRival is set in a check that another MAC's claim waits for.
+	hasRival bool
+	// rank and basis are those of a claim. prevailing is the owner that it waits for, or the zero value.
+	rank       fabric.BindingRank
+	basis      claimBasis
+	prevailing fabric.Binding
+	// waiting holds the frames of a claim that would redirect the traffic of prevailing, or the requests behind a check.
+	waiting frameQueue
+}
+
+func (t *bindingTask) getClaim() ipClaim { return ipClaim{t.MAC, t.ip, t.rank, t.basis} }
+
+// addressLearner is what a NeighborCache needs of the Learner.
+type addressLearner interface {
+	takeNonce() uint32
+	resumeLookups(now fabric.Instant, tenant *tenants.Segment, mac fabric.MAC)
+	relearnAddress(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, expiredIP fabric.IPv4)
+	shouldProbe(l *links.Link, vni fabric.VNI) bool
+	isDistributing(rack fabric.RackID) bool
+}
+
+// NeighborCache confirms and ages bindings, and answers requests from them. It has no task in a fabric without bindings or requests.
+type NeighborCache struct {
+	components
+	forwarder *forwarding.Forwarder
+	addresses addressLearner
+
+	tasks       []*bindingTask
+	byMAC       map[localKey][]*bindingTask
+	scanAt      fabric.Instant
+	hasBindings bool
+	refreshAt   fabric.Instant
+	refreshStep int
+	// nextDuplicateLogAt has an entry for each rack that has had a duplicate IP address.
+	nextDuplicateLogAt map[fabric.RackID]fabric.Instant
+	destinations       destinationChecks
+	// frame is reused for each probe and answer.
+	frame []byte
+}
+
+// MakeProber returns a prober without tasks, which works with the components of learner.
+func MakeProber(learner *Learner, forwarder *forwarding.Forwarder) NeighborCache {
+	return NeighborCache{components: learner.components, forwarder: forwarder, addresses: learner}
+}
+
+// findTasks returns the tasks on ip. Either may be nil.
+func (neighborCache *NeighborCache) findTasks(key localKey, ip fabric.IP) (claim, check *bindingTask) {
+	for _, t := range neighborCache.byMAC[key] {
+		switch {
+		case t.ip != ip:
+		case t.purpose.isClaim():
+			claim = t
+		default:
+			check = t
+		}
+	}
+	return claim, check
+}
+
+// startBindingTask replaces any check on the same IP and MAC, and for a claim also any claim. It returns nil if there are too many.
+func (neighborCache *NeighborCache) startBindingTask(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
+	key := localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}
+	claim, t := neighborCache.findTasks(key, ip)
+	if purpose.isClaim() && claim != nil {
+		if t != nil {
+			t.isFinished = true
+		}
+		t = claim
+	}
+	if t == nil {
+		if len(neighborCache.tasks)+int(tenant.BindingTaskCount) >= maxBindingTasks {
+			neighborCache.Counters.LearningRefused++
+			return nil
+		}
+		if t = new(bindingTask); neighborCache.byMAC == nil {
+			neighborCache.byMAC = map[localKey][]*bindingTask{}
+		}
+		tenant.BindingTaskCount++
+		neighborCache.tasks, neighborCache.byMAC[key] = append(neighborCache.tasks, t), append(neighborCache.byMAC[key], t)
+	}
+	*t = bindingTask{localKey: key, ip: ip, link: l, segment: tenant, purpose: purpose, dueAt: now, expiresAt: now.Add(ClaimLifetime)}
+	if purpose == bindingRefresh {
+		t.expiresAt = now.Add(neighborCache.Config.AddressTimeout)
+	}
+	return t
+}
+
+// startConfirmation is startBindingTask with a limit per MAC. The other purposes follow records, which have one already.
+func (neighborCache *NeighborCache) startConfirmation(now fabric.Instant, l *links.Link, tenant *tenants.Segment, claim ipClaim) *bindingTask {
+	key := localKey{fabric.Key{VNI: tenant.VNI(), MAC: claim.mac}, l.Rack}
+	if current, check := neighborCache.findTasks(key, claim.ip); current == nil && check == nil && len(neighborCache.byMAC[key]) >= 2*claim.rank.GetBindingLimit() {
+		neighborCache.Counters.LearningRefused++
+		return nil
+	}
+	return neighborCache.startBindingTask(now, l, tenant, claim.mac, claim.ip, bindingConfirm)
+}
+
+// confirmBinding starts or renews the task of claim, and returns it. That is nil past a limit, and beside a reclaim.
+func (neighborCache *NeighborCache) confirmBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, claim ipClaim) *bindingTask {
+	t, _ := neighborCache.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: claim.mac}, l.Rack}, claim.ip)
+	isRunning := t != nil && !t.isFinished
+	if t != nil && t.purpose == bindingReclaim && claim.basis == basisOrdinary {
+		// Only an announcement renews the one reclaim of a rack.
+		if isRunning {
+			return nil
+		}
+		if owner := neighborCache.findPrevailingOwner(l, tenant, claim); owner.MAC != 0 {
+			neighborCache.challengeOwner(now, l, tenant, &owner, claim)
+			return nil
+		}
+	}
+	if isRunning {
+		claim = claim.join(t.getClaim())
+	}
+	if isBeforeProbe := isRunning && t.purpose == bindingConfirm && (t.round == 0 || t.isDeferred()); !isBeforeProbe {
+		if !claim.ip.IsUnicast() {
+			return nil
+		}
+		if !neighborCache.tenants.AdmitLearning(now, l, tenant) {
+			neighborCache.verifyRival(now, l, tenant, claim.mac, claim.ip)
+			return nil
+		}
+		if t = neighborCache.startConfirmation(now, l, tenant, claim); t == nil {
+			neighborCache.withdrawRival(now, l, tenant, claim)
+			return nil
+		}
+		neighborCache.addresses.resumeLookups(now, tenant, claim.mac)
+	}
+	owner, _ := tenant.Get(claim.mac)
+	t.claimedAt, t.ownerSequence, t.advertised, t.expiresAt = fabric.Sequence(neighborCache.Clock.Read(now)), owner.Sequence, 0, now.Add(ClaimLifetime)
+	if t.rank, t.basis = claim.rank, claim.basis; t.isDeferred() {
+		neighborCache.deferClaim(now, t)
+	}
+	return t
+}
+
+// reclaimBinding probes mac, which has lost its IP to record, in case the IP came back before that arrived. rank is that of the lost binding.
+func (neighborCache *NeighborCache) reclaimBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, rank fabric.BindingRank, record *fabric.Binding) {
+	current, _ := neighborCache.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, record.IP)
+	switch {
+	case current != nil && current.purpose == bindingConfirm && current.basis != basisOrdinary && current.advertised == 0 && !current.isFinished:
+	case current == nil || current.purpose != bindingReclaim || current.advertised == 0 || rank > record.Rank:
+		if t := neighborCache.startBindingTask(now, l, tenant, mac, record.IP, bindingReclaim); t != nil {
+			// Only the answer shows whether a declaration still holds.
+			t.rank, t.basis = min(rank, fabric.RankUse), basisAnnouncement
+		}
+	case !current.isAdopted:
+		current.isFinished = true
+		neighborCache.logDuplicate(now, current)
+	}
+}
+
+// adoptReclaim counts record, if a sibling has advertised it, as this switch's reclaim. Each rack then has one
+// reclaim, whatever the number and the delays of its switches, so the later owner has the last.
+func (neighborCache *NeighborCache) adoptReclaim(record *fabric.Binding) {
+	t, _ := neighborCache.findTasks(localKey{fabric.Key{VNI: record.VNI, MAC: record.MAC}, record.Rack}, record.IP)
+	if t != nil && t.purpose == bindingReclaim && t.advertised == 0 && !record.IsWithdrawn() {
+		t.advertised, t.isAdopted, t.isFinished = record.Sequence, true, true
+	}
+}
+
+// verifyContestedIPs probes each MAC that has its IP by a recent reclaim. Another MAC has used that IP too, and neither
+// announces that it removes it. Neighbors would then keep the MAC that announceOwner has given them.
+func (neighborCache *NeighborCache) verifyContestedIPs(now fabric.Instant) {
+	for _, t := range neighborCache.tasks {
+		if t.purpose != bindingReclaim || !t.isFinished || t.advertised == 0 || now < t.dueAt {
+			continue
+		}
+		t.dueAt = now.Add(contestedProbeInterval)
+		if binding, _ := t.segment.Bindings.Get(t.ip); binding.MAC == t.MAC && !binding.IsWithdrawn() {
+			neighborCache.startVerification(now, t.link, t.segment, verification{owner: t.MAC, ip: t.ip})
+		}
+	}
+}
+
+func (neighborCache *NeighborCache) logDuplicate(now fabric.Instant, t *bindingTask) {
+	if now < neighborCache.nextDuplicateLogAt[t.rack] {
+		return
+	}
+	if neighborCache.nextDuplicateLogAt == nil {
+		neighborCache.nextDuplicateLogAt = map[fabric.RackID]fabric.Instant{}
+	}
+	neighborCache.nextDuplicateLogAt[t.rack] = now.Add(duplicateLogInterval)
+	rival, _ := t.segment.Bindings.Get(t.ip)
+	neighborCache.Logger.Warn("duplicate IP address", "vni", t.VNI, "ip", t.ip, "mac", t.MAC, "other_mac", rival.MAC)
+}
+
+// advanceBindings runs the tasks that are due.
+func (neighborCache *NeighborCache) advanceBindings(now fabric.Instant) {
+	if neighborCache.hasBindings && now >= neighborCache.refreshAt {
+		neighborCache.refreshBindings(now)
+	}
+	if len(neighborCache.tasks) == 0 || now < neighborCache.scanAt {
+		return
+	}
+	neighborCache.scanAt = now.Add(bindingScanInterval)
+	neighborCache.verifyContestedIPs(now)
+	budget, spent := taskBudget, map[*tenants.Segment]int{}
+	// A task may start others, so they are removed afterwards.
+	for _, t := range neighborCache.tasks {
+		if !t.isFinished && t.isDue(now) && budget > spent[t.segment] && neighborCache.runBindingTask(now, t) {
+			budget--
+			spent[t.segment]++
+		}
+	}
+	neighborCache.tasks = slices.DeleteFunc(neighborCache.tasks, func(t *bindingTask) bool {
+		if !t.isFinished || t.purpose == bindingReclaim && now < t.expiresAt {
+			return false
+		}
+		t.segment.BindingTaskCount--
+		if neighborCache.byMAC[t.localKey] = slices.DeleteFunc(neighborCache.byMAC[t.localKey], func(other *bindingTask) bool { return other == t }); len(neighborCache.byMAC[t.localKey]) == 0 {
+			delete(neighborCache.byMAC, t.localKey)
+		}
+		return true
+	})
+	if len(neighborCache.tasks) == 0 {
+		neighborCache.tasks, neighborCache.byMAC = nil, nil
+	}
+}
+
+// refreshBindings is one step of advanceAging for bindings. It covers Address.IP of their owners too,
+// because an answer at any IP keeps an address alive.
+func (neighborCache *NeighborCache) refreshBindings(now fabric.Instant) {
+	neighborCache.refreshAt, neighborCache.refreshStep = now.Add(neighborCache.Config.AddressTimeout/agingPasses/agingSteps), (neighborCache.refreshStep+1)%agingSteps
+	for _, tenant := range neighborCache.listBindingSegments() {
+		if !neighborCache.IsServing || int(tenant.VNI()%agingSteps) != neighborCache.refreshStep {
+			continue
+		}
+		for _, binding := range tenant.Bindings.List() {
+			owner, _ := tenant.Get(binding.MAC)
+			l := neighborCache.links.Find(owner.Location())
+			if l == nil || binding.IsWithdrawn() || !neighborCache.addresses.shouldProbe(l, binding.VNI) {
+				continue
+			}
+			for _, ip := range [...]fabric.IP{binding.IP, owner.IP.ToIP()} {
+				neighborCache.startRefresh(now, l, tenant, owner.MAC, ip)
+			}
+		}
+	}
+}
+
+// rescheduleRefreshes is Learner.RescheduleAging for bindings.
+func (neighborCache *NeighborCache) rescheduleRefreshes(now fabric.Instant, timeoutChange time.Duration) {
+	neighborCache.refreshAt = now
+	for _, t := range neighborCache.tasks {
+		if t.purpose != bindingRefresh {
+			continue
+		}
+		if t.expiresAt = t.expiresAt.Add(timeoutChange); !t.isNumbered {
+			t.dueAt = now
+		}
+	}
+}
+
+func (neighborCache *NeighborCache) startRefresh(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
+	if claim, check := neighborCache.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip); ip.IsUnicast() && claim == nil && check == nil {
+		neighborCache.startBindingTask(now, l, tenant, mac, ip, bindingRefresh)
+	}
+}
+
+// refreshAddressIP follows an answer for the MAC of key alone. That keeps the address alive, so its IP needs a timeout of its own.
+func (neighborCache *NeighborCache) refreshAddressIP(now fabric.Instant, l *links.Link, key fabric.Key) {
+	if tenant := neighborCache.tenants.Find(key.VNI); tenant != nil {
+		if owner, _ := tenant.Get(key.MAC); owner.Location() == l.Rack {
+			neighborCache.startRefresh(now, l, tenant, key.MAC, owner.IP.ToIP())
+		}
+	}
+}
+
+// runBindingTask reports whether it sent probes.
+func (neighborCache *NeighborCache) runBindingTask(now fabric.Instant, t *bindingTask) bool {
+	owner, _ := t.segment.Get(t.MAC)
+	binding, _ := t.segment.Bindings.Get(t.ip)
+	isHere, isBound := owner.Location() == t.rack, binding.MAC == t.MAC && !binding.IsWithdrawn()
+	interval, count := getProbeTimeout(t.round), 1
+	if t.round > 0 && t.purpose >= bindingRefresh || t.round > 2 && t.purpose == bindingConfirm {
+		// The rack hashes each reply to any of its links, as in sendProbes.
+		count = probesPerRound
+	}
+	switch {
+	case t.advertised != 0 && binding.MAC == t.MAC && binding.Sequence >= t.advertised, neighborCache.links.Find(t.rack) != t.link:
+		t.isFinished = true
+	case t.purpose == bindingRefresh:
+		interval = max(neighborCache.Config.AddressTimeout/agingRounds, getProbeTimeout(agingStep))
+		t.isFinished = !isHere || !neighborCache.addresses.isDistributing(t.rack) || !isBound && owner.IP.ToIP() != t.ip
+		if !t.isFinished && now >= t.expiresAt && t.round >= agingRounds {
+			neighborCache.expireIP(now, t, &owner)
+		}
+	case t.purpose == bindingVerify:
+		isRebound := binding.MAC != 0 && binding.MAC != t.MAC
+		if t.isFinished = !isHere || isRebound || !neighborCache.IsOnline || !t.link.IsWorking(); isRebound {
+			neighborCache.floodRequests(now, t)
+		}
+		if t.round == verificationRounds {
+			t.purpose, t.expiresAt = bindingRefresh, now.Add(neighborCache.Config.AddressTimeout)
+		}
+	case !neighborCache.IsOnline || !t.link.IsWorking():
+		// An answer from before the reflectors or the link came back proves nothing afterwards.
+		t.round, t.sequence, t.isNumbered, t.expiresAt = 0, 0, false, now.Add(ClaimLifetime)
+		t.prevailing = fabric.Binding{}
+		neighborCache.releaseFrames(now, t)
+		return false
+	case t.isDeferred() && neighborCache.deferClaim(now, t):
+		t.isFinished = now >= t.expiresAt
+		return true
+	default:
+		if t.isFinished = now >= t.expiresAt; !isHere && !isBound && binding.Sequence < t.claimedAt {
+			neighborCache.handOverClaim(now, t, &owner)
+		}
+	}
+	if t.isFinished || !isHere {
+		return false
+	}
+	if !t.isNumbered && neighborCache.IsClockStale {
+		return false
+	}
+	if !t.isNumbered {
+		latest, passedAt := neighborCache.Clock.ReadLatest(now, neighborCache.DefaultRoundTrip)
+		t.sequence = min(max(binding.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
+		t.nonce, t.dueAt, t.isNumbered = neighborCache.addresses.takeNonce(), passedAt, true
+		return false
+	}
+	for index := range count {
+		neighborCache.sendIPProbe(t.link, t.Key, packet.Probe{Tag: getProbeTag(neighborCache.Config.RouterID), Nonce: t.nonce | uint32(index)}, t.ip)
+	}
+	if t.purpose == bindingVerify && t.round >= unicastVerificationRounds {
+		neighborCache.searchOwner(now, t)
+	}
+	t.round, t.dueAt, t.isNumbered = t.round+1, now.Add(interval), false
+	return true
+}
+
+// handOverClaim follows a MAC that has migrated before it could be probed. A tombstone in its name ends
+// the answers for any earlier owner, and makes the switches of its new rack probe it.
+func (neighborCache *NeighborCache) handOverClaim(now fabric.Instant, t *bindingTask, owner *fabric.Address) {
+	if owner.Location() != fabric.NoRack && (t.isFinished || owner.Sequence > t.ownerSequence) && !neighborCache.deferClaim(now, t) {
+		neighborCache.feeds.SendBinding(fabric.Binding{
+			BindingKey: fabric.BindingKey{VNI: t.VNI, IP: t.ip}, MAC: t.MAC, Sequence: t.claimedAt, Rack: t.rack, WithdrawnAt: neighborCache.Clock.Read(now).Seconds(),
+		})
+		t.dueAt = now.Add(neighborCache.Parameters.ResendDelay)
+	}
+}
+
+// expireIP withdraws the IP of t under its own number, and learns owner again if that has it as Address.IP.
+// Until that succeeds, each further timeout renews the tombstone, which would otherwise be collected.
+func (neighborCache *NeighborCache) expireIP(now fabric.Instant, t *bindingTask, owner *fabric.Address) {
+	t.isFinished = true
+	neighborCache.Counters.Expired++
+	if neighborCache.sendTombstone(now, t.link, t.segment, t.MAC, t.ip); owner.IP.ToIP() == t.ip {
+		neighborCache.addresses.relearnAddress(now, t.link, t.segment, t.Key, owner.IP)
+	}
+}
+
+// receiveBindingReply advertises the binding that the answer to one of this switch's probes confirms.
+func (neighborCache *NeighborCache) receiveBindingReply(now fabric.Instant, l *links.Link, p *packet.Packet, probe packet.Probe) {
+	if probe.Tag != getProbeTag(neighborCache.Config.RouterID) || !neighborCache.IsOnline {
+		return
+	}
+	key, ip := localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}, packet.GetSourceIP(p.Frame).ToIP()
+	nd, isND := packet.DecodeND(p.Frame)
+	if nd.IsAdvertisement {
+		ip = nd.TargetIP
+	} else if ip.ToIPv4() == 0 {
+		neighborCache.refreshAddressIP(now, l, key.Key)
+	}
+	index := slices.IndexFunc(neighborCache.byMAC[key], func(t *bindingTask) bool {
+		return t.ip == ip && !t.isFinished && !t.isNumbered && t.sequence != 0 && probe.Nonce&nonceBaseMask == t.nonce
+	})
+	if index < 0 {
+		return
+	}
+	t := neighborCache.byMAC[key][index]
+	t.rank = t.getAnswerRank(p.IsDeclared)
+	claim := fabric.Binding{BindingKey: fabric.BindingKey{VNI: p.VNI, IP: ip}, MAC: t.MAC, Sequence: t.sequence, Rack: l.Rack, IsRouter: nd.IsRouter, Rank: t.rank}
+	current, isKnown := t.segment.Bindings.Get(ip)
+	isBound := current.MAC == t.MAC && !current.IsWithdrawn()
+	isFull := !isBound && neighborCache.isAtBindingLimit(t)
+	isExclusive := !isND || nd.IsOverride && cmp.Or(nd.LinkMAC, t.MAC) == t.MAC
+	isUnchanged := isExclusive && current.IsRouter == claim.IsRouter && current.Rank == claim.Rank && (current.Rack == claim.Rack || t.purpose == bindingVerify)
+	switch {
+	case t.purpose >= bindingRefresh && (!isBound || isUnchanged):
+		// Without a binding, the other switches take the IP of a route for declared, and answer requests from it.
+		isRankNeeded := t.hasRival || isKnown && p.IsDeclared || !isKnown && !p.IsDeclared && t.purpose == bindingVerify
+		if t.isFinished = true; !isBound && isRankNeeded {
+			neighborCache.confirmBinding(now, l, t.segment, t.getClaim())
+		}
+		return
+	case t.purpose.isClaim() && neighborCache.deferClaim(now, t):
+		t.isFinished = t.purpose == bindingReclaim
+		return
+	case isFull || !isExclusive:
+		// A tombstone makes every switch flood requests for an anycast address, one of another MAC, or one past the limit.
+		if isFull {
+			neighborCache.links.Refuse(now, l, p.VNI, links.RefusedBinding)
+		}
+		indexed, _ := t.segment.FindOwner(ip.ToIPv4())
+		if t.isFinished = current.IsWithdrawn() || !isKnown && indexed.MAC == 0; t.isFinished {
+			return
+		}
+		claim.WithdrawnAt = neighborCache.Clock.Read(now).Seconds()
+	}
+	if t.advertised == 0 {
+		t.advertised = t.sequence
+	} else if !isKnown {
+		// The reflectors may be at their limit of bindings. They still admit this tombstone, and then a record that replaces it.
+		neighborCache.withdrawRival(now, l, t.segment, t.getClaim())
+	}
+	t.sequence, t.dueAt = 0, now.Add(neighborCache.Parameters.ResendDelay)
+	neighborCache.Counters.Advertised++
+	neighborCache.feeds.SendBinding(claim)
+}
+
+// getAnswerRank returns the rank that an answer to t proves. isDeclared is packet.Packet.IsDeclared of that answer.
+func (t *bindingTask) getAnswerRank(isDeclared bool) fabric.BindingRank {
+	rank := t.rank
+	if !t.purpose.isClaim() {
+		rank = fabric.RankReply
+	}
+	current, _ := t.segment.Bindings.Get(t.ip)
+	switch owner, _ := t.segment.Get(t.MAC); {
+	case isDeclared:
+		return fabric.RankDeclared
+	case owner.IP.ToIP() == t.ip || current.MAC == t.MAC && current.Rank >= fabric.RankUse:
+		return max(rank, fabric.RankUse)
+	}
+	return rank
+}
+
+// isAtBindingLimit reports whether the MAC of t may not bind t.ip. The IP of its address does not count, nor does a binding with another limit.
+func (neighborCache *NeighborCache) isAtBindingLimit(t *bindingTask) bool {
+	owner, _ := t.segment.Get(t.MAC)
+	furtherIPs := slices.DeleteFunc(t.segment.Bindings.ListByMAC(t.MAC), func(ip fabric.IP) bool {
+		binding, _ := t.segment.Bindings.Get(ip)
+		return ip == owner.IP.ToIP() || binding.Rank.GetBindingLimit() != t.rank.GetBindingLimit()
+	})
+	return t.ip != owner.IP.ToIP() && len(furtherIPs)+neighborCache.countUnmerged(t) >= t.rank.GetBindingLimit()
+}
+
+// countUnmerged returns the number of other bindings with the MAC and the limit of t that are on their way to the table.
+func (neighborCache *NeighborCache) countUnmerged(t *bindingTask) (count int) {
+	for _, other := range neighborCache.byMAC[t.localKey] {
+		if other == t || other.advertised == 0 || other.isFinished || other.rank.GetBindingLimit() != t.rank.GetBindingLimit() {
+			continue
+		}
+		if current, _ := t.segment.Bindings.Get(other.ip); current.MAC != t.MAC {
+			count++
+		}
+	}
+	return count
+}
+
+// CountBindingTasks returns the number of IP addresses that are being confirmed or aged.
+func (neighborCache *NeighborCache) CountBindingTasks() int { return len(neighborCache.tasks) }
+
+func (neighborCache *NeighborCache) sendIPProbe(l *links.Link, key fabric.Key, probe packet.Probe, ip fabric.IP) {
+	neighborCache.Counters.Probes++
+	neighborCache.frame = packet.AppendIPProbe(neighborCache.frame[:0], probe, key.MAC, ip)
+	neighborCache.links.Deliver(l, key.VNI, neighborCache.frame)
+}

@@ -1,0 +1,404 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/fabric"
+)
+
+// A reflector judges the old records of each table that has missed a collection, its own included. One is withdrawn if some
+// table has had it and lacks it, or if its rack denies it. Every other one is merged.
+
+const (
+	// inquiryTime is the wait for the other replicas' answers to wire.UnverifiedRecords.
+	inquiryTime = 500 * time.Millisecond
+	// The passes over the unverified records are reviewInterval apart, and reviewDelay more for each. Without any, only the racks are reviewed.
+	reviewInterval, reviewDelay, idleReviewInterval = 50 * time.Millisecond, 200 * time.Nanosecond, 250 * time.Millisecond
+	// maxInquiryCount bounds the unverified records that all reflectors together ask about in one pass.
+	maxInquiryCount = 1 << 14
+)
+
+// unverifiedRecords holds the records that await a decision. They are in no table of this reflector.
+type unverifiedRecords struct {
+	byKey   map[unverifiedKey]*suspicion
+	hasRack map[fabric.RackID]bool
+	// queue has each value of byKey, and decided ones until the next pass.
+	queue []*suspicion
+	// The present pass has yet to review the first unreviewedCount of queue, and may ask about inquiryCount more.
+	unreviewedCount, inquiryCount int
+	reviewedAt                    fabric.Instant
+	// merged holds the records that the present step has merged without evidence.
+	merged []unprovenRecord
+	// postponedCount counts the unverified records with isPostponed.
+	postponedCount int
+	// hasOwnRecords means that some suspect was in the table or on the disk.
+	hasOwnRecords bool
+}
+
+// suspicion is the state of one unverified record.
+type suspicion struct {
+	record unverifiedRecord
+	origin wire.Origin
+	// source is the switch that has supplied record, or nil.
+	source *Peer
+	// holders has the switches that await the decision.
+	holders []*Peer
+	// The other replicas were asked first at askedAt, and last at repeatedAt. Both are zero before that.
+	askedAt, repeatedAt fabric.Instant
+	// hasReachedAll means that every source was flushed or skipped at repeatedAt.
+	hasReachedAll bool
+	// mayBeStale means that source has been away since long before the reflectors lost their tables, and lacks the rack.
+	// With isHolderCurrent it knows of no collection that it has missed, so no Denial would remove the record.
+	mayBeStale, isHolderCurrent bool
+	// isPostponed means that the decision waits for an absent switch, and that only starting switches wait for the decision.
+	isPostponed bool
+}
+
+// HasUnverifiedRecords reports whether some old record awaits a decision that is not postponed.
+func (s *Server) HasUnverifiedRecords() bool {
+	return len(s.unverifiedRecords.byKey) > s.unverifiedRecords.postponedCount
+}
+
+// IsWhole reports whether the table has recovered, and lacks none of its own old records.
+func (s *Server) IsWhole() bool {
+	return s.Tracker.HasRecovered() && !s.unverifiedRecords.hasOwnRecords
+}
+
+// ListAwaitedRacks returns, in ascending order, the racks that have had an unverified record since there was last none. It is
+// empty while the decisions wait for a source.
+func (s *Server) ListAwaitedRacks() []fabric.RackID {
+	if !s.HasUnverifiedRecords() || !s.Tracker.HasFlushedSources() {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(s.unverifiedRecords.hasRack))
+}
+
+// add returns the suspicion of the latest claim under the key of record.
+func (set *unverifiedRecords) add(record unverifiedRecord, origin wire.Origin, source *Peer) *suspicion {
+	if set.byKey == nil {
+		set.byKey, set.hasRack = map[unverifiedKey]*suspicion{}, map[fabric.RackID]bool{}
+	}
+	set.hasRack[record.getRack()] = true
+	known := set.byKey[record.getKey()]
+	if known == nil {
+		known = &suspicion{}
+		set.byKey[record.getKey()], set.queue = known, append(set.queue, known)
+	}
+	if known.record == nil || record.getClaimTime() > known.record.getClaimTime() {
+		set.setPostponed(known, false)
+		*known = suspicion{record: record, origin: origin, source: source, holders: known.holders}
+	}
+	return known
+}
+
+func (set *unverifiedRecords) setPostponed(known *suspicion, isPostponed bool) {
+	if isPostponed && !known.isPostponed {
+		set.postponedCount++
+	} else if !isPostponed && known.isPostponed {
+		set.postponedCount--
+	}
+	known.isPostponed = isPostponed
+}
+
+func (set *unverifiedRecords) remove(known *suspicion) {
+	set.setPostponed(known, false)
+	delete(set.byKey, known.record.getKey())
+}
+
+// addOwnUnverifiedRecord follows the removal of record from the table, or from what the disk has supplied.
+func (s *Server) addOwnUnverifiedRecord(record unverifiedRecord) {
+	s.unverifiedRecords.add(record, s.restore.origin, nil)
+	// The racks have not been asked about the records that the table had.
+	s.unverifiedRecords.hasOwnRecords, s.racks = true, nil
+}
+
+// judgeUnverifiedRecords answers the switch p, which has missed a collection.
+func (p *Peer) judgeUnverifiedRecords(now fabric.Instant, message *wire.UnverifiedRecords) {
+	s := p.server
+	for record := range listUnverifiedRecords(&message.Records) {
+		key := record.getKey()
+		segment := s.GetTable(key.VNI)
+		relation, denied := record.compareWith(segment), s.denied[key]
+		switch {
+		case p.session == nil || relation.isCurrent():
+		case s.getHistory().provesWithdrawal(segment, record, message.Held):
+			record.appendTo(&p.denial.Records)
+			s.applyDenial(now, record)
+		case relation == relationAbsent && denied != nil && denied.record.getClaimTime() >= record.getClaimTime():
+			// Each round gets the unverified records again, and would wait for the rack again.
+			denied.addHolder(p)
+		case !p.AcceptsCopies(key.VNI):
+			// This table has merged or suspected every record of the switch since a reflector was last absent.
+			if known := s.unverifiedRecords.byKey[key]; known != nil {
+				known.addHolder(p)
+			} else {
+				record.appendTo(&p.denial.Records)
+			}
+		case !record.admit(now, p.session):
+		case relation == relationSuccessor:
+			record.mergeInto(now, s, p)
+		default:
+			known := s.unverifiedRecords.add(record, wire.Origin{Held: message.Held}, p)
+			if known.addHolder(p); known.record == record {
+				known.mayBeStale = !p.Racks.Contains(record.getRack()) && s.precedesLoss(known.origin, record)
+			}
+		}
+	}
+	s.sendDenials()
+}
+
+// postponeCopy reports whether a copy from the switch p becomes an unverified record, because it is below Peer.getUnknownWatermark. A switch of
+// its rack is trusted: it is the likeliest to have the only copy.
+func (p *Peer) postponeCopy(record unverifiedRecord) bool {
+	s := p.server
+	if p.Racks.Contains(record.getRack()) || record.compareWith(s.GetTable(record.getKey().VNI)) != relationAbsent {
+		return false
+	}
+	known := s.unverifiedRecords.add(record, wire.Origin{Held: fabric.Span{End: p.watermark}}, p)
+	known.mayBeStale, known.isHolderCurrent = true, true
+	s.unverifiedRecords.setPostponed(known, true)
+	return true
+}
+
+// getUnknownWatermark returns the watermark that p may have missed without knowing it, or zero. A recovery waits for every switch instead.
+// If p knows no watermark at all, nothing shows that the lost tables have ever collected a tombstone.
+func (p *Peer) getUnknownWatermark(now fabric.Instant, isCopy bool) fabric.Timestamp {
+	if p.isReflector || !isCopy || p.watermark == 0 || !p.server.IsWhole() {
+		return 0
+	}
+	return p.server.getUnknownWatermark(now)
+}
+
+func (known *suspicion) addHolder(p *Peer) {
+	if !slices.Contains(known.holders, p) {
+		known.holders = append(known.holders, p)
+	}
+}
+
+// answerInquiry denies the unverified records of the reflector p that this table can, and asks the switches about the others.
+func (p *Peer) answerInquiry(message *wire.UnverifiedRecords) {
+	s := p.server
+	var undecided []unverifiedRecord
+	for record := range listUnverifiedRecords(&message.Records) {
+		if s.getHistory().provesWithdrawal(s.GetTable(record.getKey().VNI), record, message.Held) || s.hasRackDenied(record, message.Origin) {
+			record.appendTo(&p.denial.Records)
+		} else {
+			undecided = append(undecided, record)
+		}
+	}
+	s.sendDenials()
+	s.sendInquiry(undecided, message.Origin, false)
+}
+
+// sendInquiry asks the switches that have the racks of records or import their tenant segments, and with includesMesh every reflector.
+func (s *Server) sendInquiry(records []unverifiedRecord, origin wire.Origin, includesMesh bool) {
+	for _, p := range s.peers {
+		if !p.isIntroduced || p.isReflector && !includesMesh {
+			continue
+		}
+		inquiry := wire.UnverifiedRecords{Origin: origin}
+		for _, record := range records {
+			if p.mayJudge(record) {
+				record.appendTo(&inquiry.Records)
+			}
+		}
+		if !inquiry.IsEmpty() {
+			p.transport.Send(&inquiry)
+		}
+	}
+}
+
+// mayJudge reports whether p is a reflector, or a switch that has the rack of record or imports its tenant segment.
+func (p *Peer) mayJudge(record unverifiedRecord) bool {
+	segment := p.server.segments.Get(record.getKey().VNI)
+	return p.isReflector || p.ImportsAll || p.Racks.Contains(record.getRack()) || segment != nil && p.subscriptions.contains(segment.ordinal)
+}
+
+// receiveDenial passes a switch's on to the mesh, because the inquiry may be another reflector's.
+func (p *Peer) receiveDenial(now fabric.Instant, message *wire.Denial) {
+	s := p.server
+	for record := range listUnverifiedRecords(&message.Records) {
+		s.applyDenial(now, record)
+		s.withdrawUnproven(now, record)
+	}
+	for _, other := range s.reflectors {
+		if !p.isReflector && other.isIntroduced {
+			other.transport.Send(message)
+		}
+	}
+	s.sendDenials()
+}
+
+// applyDenial ends the suspicion of denied, or of an earlier claim, and queues the decision for its holders.
+func (s *Server) applyDenial(now fabric.Instant, denied unverifiedRecord) {
+	known := s.unverifiedRecords.byKey[denied.getKey()]
+	if known == nil || known.record.getClaimTime() > denied.getClaimTime() {
+		return
+	}
+	s.unverifiedRecords.remove(known)
+	s.informHolders(now, known)
+}
+
+func (s *Server) deferDenial(known *suspicion) {
+	if len(known.holders) == 0 && !known.isHolderCurrent {
+		return
+	}
+	if s.denied == nil {
+		s.denied = map[unverifiedKey]*suspicion{}
+	}
+	if earlier := s.denied[known.record.getKey()]; earlier != nil {
+		for _, p := range earlier.holders {
+			known.addHolder(p)
+		}
+	}
+	s.denied[known.record.getKey()] = known
+}
+
+// releaseDenials ends the suspicions that a rack has denied, once every switch is heard. The VM may have moved, and until
+// then a holder would take the removal for its deletion.
+func (s *Server) releaseDenials(now fabric.Instant) {
+	if len(s.denied) == 0 || !s.hasMeshHeardSwitches() {
+		return
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(s.denied), unverifiedKey.compare) {
+		s.informHolders(now, s.denied[key])
+	}
+	s.denied = nil
+	s.sendDenials()
+}
+
+// informHolders queues the Denial of known. A rack also denies a VM that has left without a withdrawal, so a tombstone keeps
+// a current table from bringing the record back.
+func (s *Server) informHolders(now fabric.Instant, known *suspicion) {
+	relation := known.record.compareWith(s.GetTable(known.record.getKey().VNI))
+	if relation == relationHeld {
+		return
+	}
+	if relation == relationAbsent && (known.isHolderCurrent || len(known.holders) > 0) {
+		known.record.withdraw(now, s)
+	}
+	for _, p := range known.holders {
+		if p.isIntroduced {
+			known.record.appendTo(&p.denial.Records)
+		}
+	}
+}
+
+func (s *Server) sendDenials() {
+	for _, p := range s.peers {
+		if !p.denial.IsEmpty() {
+			p.transport.Send(&p.denial)
+			p.denial = wire.Denial{}
+		}
+	}
+}
+
+// reviewUnverifiedRecords runs one step of a pass, and reports whether another is due.
+func (s *Server) reviewUnverifiedRecords(now fabric.Instant) (hasWork bool) {
+	if s.releaseDenials(now); s.unproven != nil && s.hasMeshHeardSwitches() {
+		s.unproven = nil
+	}
+	set, interval := &s.unverifiedRecords, reviewInterval+time.Duration(len(s.unverifiedRecords.queue))*reviewDelay
+	if !s.HasUnverifiedRecords() {
+		s.isReadinessDue, set.hasOwnRecords, interval = s.isReadinessDue || set.hasOwnRecords, false, idleReviewInterval
+		if clear(set.hasRack); len(set.byKey) == 0 {
+			*set, s.isReadinessDue = unverifiedRecords{reviewedAt: set.reviewedAt}, s.isReadinessDue || set.byKey != nil
+		}
+	}
+	if set.unreviewedCount == 0 && now.Sub(set.reviewedAt) < interval {
+		return false
+	}
+	// Any source may have the record, or the evidence.
+	isFlushed := s.Tracker.HasFlushedSources()
+	if set.reviewedAt = now; set.unreviewedCount == 0 {
+		s.racks = s.racks.update(now, s.host.ListLinkedRacks(), isFlushed)
+		set.unreviewedCount, set.inquiryCount = len(set.queue), maxInquiryCount/(1+len(s.reflectors))
+	}
+	if len(set.byKey) == 0 {
+		return false
+	}
+	var inquiry []unverifiedRecord
+	var origin wire.Origin
+	for budget := s.config.Parameters.CollectionBudget; set.unreviewedCount > 0 && budget > 0; budget -= segmentCost {
+		known := set.queue[0]
+		set.queue, set.unreviewedCount = set.queue[1:], set.unreviewedCount-1
+		if set.byKey[known.record.getKey()] != known || s.applyDecision(now, known) {
+			continue
+		}
+		set.queue = append(set.queue, known)
+		if known.hasReachedAll || set.inquiryCount == 0 || (!isFlushed || known.isPostponed) && now.Sub(known.repeatedAt) < inquiryTime/2 {
+			continue
+		}
+		if known.origin != origin {
+			s.sendInquiry(inquiry, origin, true)
+			inquiry, origin = nil, known.origin
+		}
+		inquiry, set.inquiryCount = append(inquiry, known.record), set.inquiryCount-1
+		known.askedAt, known.repeatedAt, known.hasReachedAll = cmp.Or(known.askedAt, now), now, isFlushed
+	}
+	s.sendInquiry(inquiry, origin, true)
+	s.recordUnproven(set.merged, true)
+	set.merged = nil
+	s.sendDenials()
+	return set.unreviewedCount > 0 || !s.HasUnverifiedRecords() && len(set.hasRack) > 0
+}
+
+// applyDecision reports whether known is decided.
+func (s *Server) applyDecision(now fabric.Instant, known *suspicion) (isDecided bool) {
+	record := known.record
+	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
+	relation := record.compareWith(segment)
+	isAnswerable := rack.dueAt != 0 && record.isAnnounced() && !known.origin.IsBackup && !known.isHolderCurrent
+	isAnswered := known.hasReachedAll && now.Sub(known.repeatedAt) >= inquiryTime
+	switch {
+	case relation == relationHeld || relation == relationSuccessor:
+	case s.getHistory().provesWithdrawal(segment, record, known.origin.Held) || record.isAnnounced() && s.host.IsRackRetired(record.getRack()):
+		s.applyDenial(now, record)
+		return true
+	case s.hasRackDenied(record, known.origin) || isAnswerable && isAnswered && rack.answeredAt >= known.askedAt.Add(denialTime):
+		s.unverifiedRecords.remove(known)
+		s.deferDenial(known)
+		return true
+	case isAnswerable:
+		return false
+	case known.mayBeStale && !s.hasMeshHeardSwitches() && (isAnswered || known.isPostponed):
+		// An absent switch may have seen the deletion. The holder keeps the record meanwhile.
+		s.unverifiedRecords.setPostponed(known, true)
+		known.hasReachedAll = false
+		return false
+	case known.isPostponed:
+		// The last switch has not been asked yet.
+		s.unverifiedRecords.setPostponed(known, false)
+		s.unverifiedRecords.hasRack[record.getRack()], known.hasReachedAll = true, false
+		return false
+	case !isAnswered:
+		return false
+	default:
+		s.unverifiedRecords.merged = append(s.unverifiedRecords.merged, unprovenRecord{record, known.origin})
+	}
+	s.unverifiedRecords.remove(known)
+	record.mergeInto(now, s, known.source)
+	return true
+}
+
+// precedesLoss reports whether the holder of record had been away for a retention when the reflectors lost their tables.
+func (s *Server) precedesLoss(origin wire.Origin, record unverifiedRecord) bool {
+	heldAt, lostAt := max(origin.Held.Start, origin.Held.End, record.getClaimTime()), s.host.ReadClock(s.retention.startedAt)
+	for gap := range s.retention.gaps.All() {
+		if gap.Start < heldAt && heldAt <= gap.End {
+			lostAt = min(lostAt, gap.End)
+		}
+	}
+	return heldAt.Add(s.config.TombstoneRetention) < lostAt
+}
+
+// hasRackDenied reports whether the rack of record has had a link since that was held, and has none now.
+func (s *Server) hasRackDenied(record unverifiedRecord, origin wire.Origin) bool {
+	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
+	return rack.dueAt == 0 && rack.answeredAt != 0 && record.isAnnounced() && !origin.IsBackup && record.compareWith(segment) == relationAbsent &&
+		s.host.ReadClock(rack.answeredAt) >= max(origin.Held.Start, origin.Held.End, record.getClaimTime()).Add(denialTime)
+}
