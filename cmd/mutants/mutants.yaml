@@ -369,12 +369,12 @@
   test: internal/edge TestReturnedRackDeniesAbsentVMAtOnce
 - name: removal-withdraws-a-rack-that-has-not-expired
   file: internal/reflector/unattached.go
-  old: "r.addresses.expired.Contains(rack) && r.isEveryLinkRemoved(rack)"
-  new: "r.isEveryLinkRemoved(rack)"
+  old: "r.addresses.expired.Contains(rack) && o.isEveryLinkRemoved(rack)"
+  new: "o.isEveryLinkRemoved(rack)"
   test: internal/reflector TestOnlyTheRemovalOfAnExpiredRackWithdrawsItsAddresses
 - name: expiry-withdraws-a-rack-that-has-a-link
   file: internal/reflector/unattached.go
-  old: "r.addresses.expired.Contains(rack) && r.isEveryLinkRemoved(rack)"
+  old: "r.addresses.expired.Contains(rack) && o.isEveryLinkRemoved(rack)"
   new: "r.addresses.expired.Contains(rack)"
   test: internal/reflector TestOnlyTheRemovalOfAnExpiredRackWithdrawsItsAddresses
 - name: link-of-an-unheard-switch-is-forgotten

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // The limits are separate, so that neither kind of connection can lock out a switch or reflector.
@@ -14,11 +15,19 @@ const (
 	maxSpeakerCount   = 4096
 )
 
+// connector dials, accepts and limits connections until their sessions are established.
+type connector struct {
+	reflector        *Reflector
+	authenticator    node.Authenticator
+	nextRefusalLogAt fabric.Instant
+}
+
 func (p *peer) isInAcceptedHandshake() bool { return !p.isClosed && p.id == 0 && p.neighbor == nil }
 
 // hasMoreConnectionsThan reports whether isCounted, which must be false for the established sessions
 // with switches and reflectors, is true for more than limit connections.
-func (r *Reflector) hasMoreConnectionsThan(limit int, isCounted func(*peer) bool) bool {
+func (c *connector) hasMoreConnectionsThan(limit int, isCounted func(*peer) bool) bool {
+	r := c.reflector
 	if len(r.byConnection)-len(r.byEndpoint) <= limit {
 		return false
 	}
@@ -33,9 +42,9 @@ func (r *Reflector) hasMoreConnectionsThan(limit int, isCounted func(*peer) bool
 
 // evictOldestHandshake enforces maxHandshakeCount. A real peer needs only a few round trips, so the
 // oldest connection is the most likely to be idle.
-func (r *Reflector) evictOldestHandshake(now fabric.Instant) {
-	if r.hasMoreConnectionsThan(maxHandshakeCount, (*peer).isInAcceptedHandshake) {
-		r.closeOldestHandshake(now, fmt.Errorf("no OPEN exchange, and %d newer connections are waiting", maxHandshakeCount))
+func (c *connector) evictOldestHandshake(now fabric.Instant) {
+	if c.hasMoreConnectionsThan(maxHandshakeCount, (*peer).isInAcceptedHandshake) {
+		c.closeOldestHandshake(now, fmt.Errorf("no OPEN exchange, and %d newer connections are waiting", maxHandshakeCount))
 	}
 }
 
@@ -43,11 +52,12 @@ func (r *Reflector) evictOldestHandshake(now fabric.Instant) {
 // in its handshake, which may be the new one.
 func (r *Reflector) LimitConnections(now fabric.Instant, limit int) {
 	if len(r.byConnection) > limit {
-		r.closeOldestHandshake(now, fmt.Errorf("no OPEN exchange, and the limit of open files permits only %d connections", limit))
+		r.connector.closeOldestHandshake(now, fmt.Errorf("no OPEN exchange, and the limit of open files permits only %d connections", limit))
 	}
 }
 
-func (r *Reflector) closeOldestHandshake(now fabric.Instant, reason error) {
+func (c *connector) closeOldestHandshake(now fabric.Instant, reason error) {
+	r := c.reflector
 	if index := slices.IndexFunc(r.connections, (*peer).isInAcceptedHandshake); index >= 0 {
 		oldest := r.connections[index]
 		oldest.refusal = reason
@@ -56,6 +66,6 @@ func (r *Reflector) closeOldestHandshake(now fabric.Instant, reason error) {
 	}
 }
 
-func (r *Reflector) isAtSpeakerLimit() bool {
-	return r.hasMoreConnectionsThan(maxSpeakerCount-1, func(p *peer) bool { return !p.isClosed && p.isStandard() })
+func (c *connector) isAtSpeakerLimit() bool {
+	return c.hasMoreConnectionsThan(maxSpeakerCount-1, func(p *peer) bool { return !p.isClosed && p.isStandard() })
 }

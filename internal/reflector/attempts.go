@@ -9,7 +9,8 @@ import (
 )
 
 // advanceDialer connects to n, and returns the next deadline.
-func (r *Reflector) advanceDialer(now fabric.Instant, n *neighbor, gracePeriod bfd.GracePeriod) fabric.Instant {
+func (c *connector) advanceDialer(now fabric.Instant, n *neighbor, gracePeriod bfd.GracePeriod) fabric.Instant {
+	r := c.reflector
 	attempt := peering.Attempt{Network: r.network, Self: r.config.RouterID, Peer: n.Address}
 	if n.connection != nil {
 		attempt.Connection = &n.connection.Peering
@@ -22,7 +23,8 @@ func (r *Reflector) advanceDialer(now fabric.Instant, n *neighbor, gracePeriod b
 
 // receiveEcho handles the echoes by which a dialer tests a slow handshake, and reports whether payload is one.
 // A reply makes the dialer start again, so a reflector that is behind with its input sends none.
-func (r *Reflector) receiveEcho(now fabric.Instant, from fabric.Endpoint, payload []byte) bool {
+func (c *connector) receiveEcho(now fabric.Instant, from fabric.Endpoint, payload []byte) bool {
+	r := c.reflector
 	var echo packet.Packet
 	if packet.Decode(payload, &echo) != nil {
 		return false
@@ -30,7 +32,7 @@ func (r *Reflector) receiveEcho(now fabric.Instant, from fabric.Endpoint, payloa
 	switch n, host := r.findNeighbor(echo.Sender), r.stall.Host; {
 	case echo.Kind == packet.KindEchoReply && n != nil && n.Address == from:
 		n.dialer.ReceiveEchoReply(now, echo.EchoToken)
-	case echo.Kind != packet.KindEchoRequest || !r.isKnownSource(from.IP):
+	case echo.Kind != packet.KindEchoRequest || !c.isKnownSource(from.IP):
 		return false
 	case !node.IsSaturated(host, now) && (host == nil || !host.HasUnreadInput()):
 		reply := packet.Packet{Kind: packet.KindEchoReply, Sender: r.config.RouterID, EchoToken: echo.EchoToken}

@@ -83,7 +83,7 @@ func (r *Reflector) checkUnreachedRacks(since fabric.Instant, racks []fabric.Rac
 			recordLink(rack, client.RouterID)
 		}
 	}
-	for _, record := range r.listAttachments() {
+	for _, record := range r.attachments.listAttachments() {
 		if !record.IsRemoved && !record.Endpoint.IsThirdParty() {
 			recordLink(record.Rack, record.Switch)
 		}

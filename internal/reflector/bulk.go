@@ -19,6 +19,7 @@ const (
 
 // bulk schedules the answers to the peers' requests.
 type bulk struct {
+	reflector *Reflector
 	// requesters holds the peers that have unanswered requests, in the order of their arrival. turn is the
 	// index that was last offered a chunk.
 	requesters []*peer
@@ -63,8 +64,9 @@ func (p *peer) getSynchronizationClass() synchronizationClass {
 
 // sendBulk serves the short requests in turn, then reflectors, then a few switches' synchronizations. It
 // returns now if the budget ended before the work did.
-func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
-	b, budget, window := &r.bulk, r.parameters.BulkBudget, r.parameters.BulkWindow
+func (b *bulk) sendBulk(now fabric.Instant) fabric.Instant {
+	r := b.reflector
+	budget, window := r.parameters.BulkBudget, r.parameters.BulkWindow
 	reserve := budget / 4
 	b.requesters = slices.DeleteFunc(b.requesters, func(p *peer) bool {
 		p.isRequester = !p.isClosed && p.replica.HasRequests()
@@ -83,17 +85,18 @@ func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
 		}
 	}
 	if budget <= reserve {
-		return min(now, r.sendSynchronizations(now, reserve))
+		return min(now, b.sendSynchronizations(now, reserve))
 	}
-	return r.sendSynchronizations(now, budget)
+	return b.sendSynchronizations(now, budget)
 }
 
 // sendSynchronizations finishes a few switches before it starts on the next. A switch merges three
 // times faster with warm caches, and each one being served is a runnable process. Joins go first, then active feeds.
-func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.Instant {
+func (b *bulk) sendSynchronizations(now fabric.Instant, budget int) fabric.Instant {
+	r := b.reflector
 	usedSlots, deadline := 0, fabric.Never
 	for class := range synchronizationClassCount {
-		for _, p := range r.bulk.requesters {
+		for _, p := range b.requesters {
 			_, isLong := p.classifyRequests(now)
 			if p.neighbor != nil || !isLong || p.getSynchronizationClass() != class {
 				continue

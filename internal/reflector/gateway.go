@@ -60,7 +60,7 @@ func (r *Reflector) formatESI(rack fabric.RackID) string {
 			return esi.String()
 		}
 	}
-	if records := r.attachments[rack]; len(records) > 0 && !slices.ContainsFunc(records, isOwnLink) && slices.ContainsFunc(records, isThirdPartyLink) {
+	if records := r.attachments.byRack[rack]; len(records) > 0 && !slices.ContainsFunc(records, isOwnLink) && slices.ContainsFunc(records, isThirdPartyLink) {
 		return ""
 	}
 	return rack.ESI().String()
@@ -69,14 +69,14 @@ func (r *Reflector) formatESI(rack fabric.RackID) string {
 func (link *gatewayLink) GetTable(vni fabric.VNI) *table.Segment { return link.reflector.GetTable(vni) }
 
 func (link *gatewayLink) GetAttachments(rack fabric.RackID) []fabric.Attachment {
-	return link.reflector.attachments[rack]
+	return link.reflector.attachments.byRack[rack]
 }
 
 func (link *gatewayLink) IsReachable(id fabric.RouterID) bool {
 	return fabric.ContainsSorted(link.reflector.topology.Reachable, id)
 }
 
-func (link *gatewayLink) IsMeshComplete() bool { return link.reflector.isMeshComplete() }
+func (link *gatewayLink) IsMeshComplete() bool { return link.reflector.feed.isMeshComplete() }
 
 func (link *gatewayLink) GetFabricTime(now fabric.Instant) fabric.Timestamp {
 	return link.reflector.clock.Read(now)
@@ -93,7 +93,7 @@ func (link *gatewayLink) WriteAddress(now fabric.Instant, record *fabric.Address
 }
 
 func (link *gatewayLink) WriteAttachment(record *fabric.Attachment) {
-	link.reflector.applyAttachment(nil, record)
+	link.reflector.attachments.applyAttachment(nil, record)
 }
 
 func (link *gatewayLink) SetHeardVTEPs(addresses []fabric.RouterID) {

@@ -13,13 +13,14 @@ import (
 func (p *peer) recordHoldover(now fabric.Instant, reply *wire.ClockReply) {
 	if reply.IsHoldover() && p.neighbor == nil {
 		p.holdover.Add(now, reply.Time)
-		p.reflector.restoreLostTime(now)
+		p.reflector.timekeeper.restoreLostTime(now)
 	}
 }
 
 // restoreLostTime steps an established clock forward to a time that more than half of the switches with a working link hold.
 // The clock has then come from a wall clock, while no rack could be asked.
-func (r *Reflector) restoreLostTime(now fabric.Instant) {
+func (k *timekeeper) restoreLostTime(now fabric.Instant) {
+	r := k.reflector
 	if !r.clock.IsEstablished() {
 		return
 	}
@@ -27,7 +28,7 @@ func (r *Reflector) restoreLostTime(now fabric.Instant) {
 	current, voterCount := r.clock.Read(now), 0
 	for _, p := range r.clients {
 		isWorking := func(link fabric.Attachment) bool { return link.Switch == p.id && link.State != fabric.LinkDown }
-		hasLink := func(rack fabric.RackID) bool { return slices.ContainsFunc(r.attachments[rack], isWorking) }
+		hasLink := func(rack fabric.RackID) bool { return slices.ContainsFunc(r.attachments.byRack[rack], isWorking) }
 		switch held := p.holdover.Read(now); {
 		case p.isClosed:
 		case held > current.Add(clock.MaxHoldoverDelay):
@@ -40,12 +41,13 @@ func (r *Reflector) restoreLostTime(now fabric.Instant) {
 		held := times[len(times)-1-voterCount/2]
 		r.logger.Warn("restoring fabric time from the racks", "step", time.Duration(held-current))
 		r.clock.AdvanceTo(now, held)
-		r.announceClockStep(time.Duration(held - current))
+		k.announceClockStep(time.Duration(held - current))
 	}
 }
 
 // establishClock makes this reflector's clock a source of fabric time.
-func (r *Reflector) establishClock(now fabric.Instant) {
+func (k *timekeeper) establishClock(now fabric.Instant) {
+	r := k.reflector
 	if r.clock.IsEstablished() {
 		return
 	}
@@ -60,5 +62,5 @@ func (r *Reflector) establishClock(now fabric.Instant) {
 		r.clock.AdvanceTo(now, max(r.disk.GetSavedAt(), r.server.GetRetention().Watermark))
 	}
 	r.clock.Establish()
-	r.announcedStartLag, r.clockEstablishedAt = r.clock.GetStartLag(), now
+	k.announcedStartLag, k.establishedAt = r.clock.GetStartLag(), now
 }

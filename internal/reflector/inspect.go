@@ -163,7 +163,7 @@ func (r *Reflector) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
 }
 
 func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberInfo) {
-	for _, attachment := range r.attachments[rack] {
+	for _, attachment := range r.attachments.byRack[rack] {
 		if attachment.IsRemoved {
 			continue
 		}
@@ -178,7 +178,7 @@ func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberIn
 
 // GetEthernetSegments describes the racks in selected, or else every rack, in ascending order.
 func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []node.EthernetSegmentInfo) {
-	for _, rack := range node.SelectRacks(slices.Sorted(maps.Keys(r.attachments)), selected) {
+	for _, rack := range node.SelectRacks(slices.Sorted(maps.Keys(r.attachments.byRack)), selected) {
 		if members := r.describeMembers(rack); len(members) > 0 {
 			racks = append(racks, node.EthernetSegmentInfo{Rack: rack, ESI: r.formatESI(rack), Members: members})
 		}

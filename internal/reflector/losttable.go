@@ -9,16 +9,16 @@ import (
 
 // holdRecovery keeps the rounds of a reflector that has lost its table open, while an absent node may have the only copy
 // of a record or know of a collection, and while an old record awaits its decision.
-func (r *Reflector) holdRecovery(now fabric.Instant) {
-	v := &r.recovery
-	r.updateIntactness()
-	v.areSwitchesAwaited = !r.hasRecoveredAtWatermark() && r.server.MayHaveMissedCollection(now)
+func (v *recovery) holdRecovery(now fabric.Instant) {
+	r := v.reflector
+	v.updateIntactness()
+	v.areSwitchesAwaited = !v.hasRecoveredAtWatermark() && r.server.MayHaveMissedCollection(now)
 	r.server.Tracker.RequireSwitches(v.areSwitchesAwaited)
 	// Restarted switches need fabric time to raise their links, which this reflector or another may wait for.
 	isAwaited := func(m *member) bool { return !m.replica.HasEverBeenFlushed() && !m.replica.IsSkipped() }
-	isLost := r.isEveryTableLost()
+	isLost := v.isEveryTableLost()
 	if !r.clock.IsEstablished() && (isLost && !r.clock.IsProvisional() || (isLost || r.server.NeedsRoutes()) && !slices.ContainsFunc(r.members, isAwaited)) {
-		r.establishClock(now)
+		r.timekeeper.establishClock(now)
 	}
 	if !v.isServing {
 		r.server.SetEveryTableLost(now, isLost && r.clock.IsEstablished())
@@ -27,15 +27,15 @@ func (r *Reflector) holdRecovery(now fabric.Instant) {
 }
 
 // hasRecoveredAtWatermark reports whether the table descends from one that has ended every wait under the present watermark.
-func (r *Reflector) hasRecoveredAtWatermark() bool {
-	v := &r.recovery
-	return v.isServing || r.hasServingSource() || v.hasIntactTable && v.servedWatermark == r.server.GetRetention().Watermark
+func (v *recovery) hasRecoveredAtWatermark() bool {
+	return v.isServing || v.hasServingSource() || v.hasIntactTable && v.servedWatermark == v.reflector.server.GetRetention().Watermark
 }
 
 // isEveryTableLost reports whether the racks may have VMs that no reflector in reach knows. Their switches may have restarted too.
-func (r *Reflector) isEveryTableLost() bool {
+func (v *recovery) isEveryTableLost() bool {
+	r := v.reflector
 	isServing := func(p *peer) bool { return !p.isClosed && p.status.IsServing }
-	return r.recovery.hasFabricRun && !r.recovery.hasIntactTable && !r.server.IsRestoring() && r.server.MayLackOldRecords() && !slices.ContainsFunc(r.mesh, isServing)
+	return v.hasFabricRun && !v.hasIntactTable && !r.server.IsRestoring() && r.server.MayLackOldRecords() && !slices.ContainsFunc(r.mesh, isServing)
 }
 
 // ListLinkedRacks implements replica.ServerHost.
@@ -44,7 +44,7 @@ func (host replicaHost) ListLinkedRacks() iter.Seq[fabric.RackID] {
 		return link.State != fabric.LinkDown && host.IsSwitchReachable(link.Switch)
 	}
 	return func(yield func(fabric.RackID) bool) {
-		for rack, links := range host.attachments {
+		for rack, links := range host.attachments.byRack {
 			if slices.ContainsFunc(links, isWorking) && !yield(rack) {
 				return
 			}
@@ -53,4 +53,6 @@ func (host replicaHost) ListLinkedRacks() iter.Seq[fabric.RackID] {
 }
 
 // IsRackRetired implements replica.ServerHost.
-func (host replicaHost) IsRackRetired(rack fabric.RackID) bool { return host.isEveryLinkRemoved(rack) }
+func (host replicaHost) IsRackRetired(rack fabric.RackID) bool {
+	return host.orphans.isEveryLinkRemoved(rack)
+}

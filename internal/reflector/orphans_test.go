@@ -63,8 +63,8 @@ func TestAddressesOfRackWithoutAttachmentTimeOutUnlessItIsConfigured(t *testing.
 			}
 			f.RunFor(3 * unattachedDelay)
 			current, _ := f.reflector.server.GetAddress(record.Key)
-			if current.IsTimeout() != test.isWithdrawn || (len(f.reflector.attachments[rack]) > 0) != test.isConfigured {
-				t.Errorf("the record is %+v and the links are %+v, expected %+v", current, f.reflector.attachments[rack], test)
+			if current.IsTimeout() != test.isWithdrawn || (len(f.reflector.attachments.byRack[rack]) > 0) != test.isConfigured {
+				t.Errorf("the record is %+v and the links are %+v, expected %+v", current, f.reflector.attachments.byRack[rack], test)
 			}
 		})
 	}
@@ -84,7 +84,7 @@ func TestStaticSegmentIsWithdrawnWithLastLinkOfItsRack(t *testing.T) {
 	f.reflector.server.MergeAddress(f.Now, &static)
 	switches := []config.Peer{firstSwitch, secondSwitch}
 	for _, member := range switches {
-		f.reflector.applyAttachment(nil, newPlaceholder(rack, config.Client{Peer: member}))
+		f.reflector.attachments.applyAttachment(nil, newPlaceholder(rack, config.Client{Peer: member}))
 	}
 	for index, member := range switches {
 		f.reflector.RemoveAttachment(f.Now, rack, member.RouterID)

@@ -14,28 +14,28 @@ import (
 const probationIntervals = 10
 
 // updateLag follows the lag monitor of the session with p.
-func (r *Reflector) updateLag(now fabric.Instant, p *peer) {
-	isLagging := p.IsLagging() || p.neighbor != nil && now.Sub(p.EstablishedAt) < probationIntervals*r.config.BFDInterval
+func (t *topology) updateLag(now fabric.Instant, p *peer) {
+	isLagging := p.IsLagging() || p.neighbor != nil && now.Sub(p.EstablishedAt) < probationIntervals*t.reflector.config.BFDInterval
 	if isOverdue := p.neighbor == nil && p.IsOverdue(now); isOverdue != p.isOverdue {
-		p.isOverdue, r.topology.isLocalStale = isOverdue, true
+		p.isOverdue, t.isLocalStale = isOverdue, true
 	}
 	if isLagging != p.isLagging {
 		p.isLagging = isLagging
-		r.topology.isLocalStale = r.topology.isLocalStale || r.topology.shouldReportLag(p)
+		t.isLocalStale = t.isLocalStale || t.shouldReportLag(p)
 	}
 }
 
 // updateSuspicion reports a silent switch of another site as lagging, earlier than its detection by the delay
 // from there. This reflector's record then arrives together with those of the switch's own reflectors, which still
 // decide. It returns the next deadline. A switch that some reflector is already missing gets the whole detection time.
-func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, gracePeriod bfd.GracePeriod) fabric.Instant {
+func (t *topology) updateSuspicion(now fabric.Instant, p *peer, gracePeriod bfd.GracePeriod) fabric.Instant {
 	// One lost packet is never enough.
-	maxLead, expiresAt := r.config.BFDInterval*3/4, p.GetIdleDeadline()
+	maxLead, expiresAt := t.reflector.config.BFDInterval*3/4, p.GetIdleDeadline()
 	isSilent := now >= expiresAt.Add(-maxLead)
 	if p.isSuspected && !isSilent {
-		p.isSuspected, r.topology.isLocalStale = false, true
+		p.isSuspected, t.isLocalStale = false, true
 	}
-	isMissing := p.neighbor == nil && fabric.ContainsSorted(r.topology.Missing, p.id)
+	isMissing := p.neighbor == nil && fabric.ContainsSorted(t.Missing, p.id)
 	if !isSilent {
 		p.wasMissing = isMissing
 	}
@@ -43,38 +43,38 @@ func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, gracePeriod bfd
 	case p.neighbor != nil || !p.isReady || p.isSuspected || p.isOverdue || p.isAbsent:
 		return fabric.Never
 	case isSilent && isMissing && !p.wasMissing:
-		return r.confirmIdleTime(now, p, gracePeriod)
-	case r.isLocal(p) || isSilent && isMissing:
+		return t.confirmIdleTime(now, p, gracePeriod)
+	case p.isLocal() || isSilent && isMissing:
 		return fabric.Never
 	case !isSilent:
 		return expiresAt.Add(-maxLead)
 	}
-	dueAt := expiresAt.Add(-min(maxLead, r.getSiteRoundTrip(p.Peer().Capability.Site)/2))
+	dueAt := expiresAt.Add(-min(maxLead, t.getSiteRoundTrip(p.Peer().Capability.Site)/2))
 	switch {
 	case now < dueAt:
 		return dueAt
 	case gracePeriod.HasUnreadInput() || !gracePeriod.HasExpired(now, dueAt):
 		return gracePeriod.GetReviewAt(now, dueAt)
 	}
-	p.isSuspected, r.topology.isLocalStale = true, true
+	p.isSuspected, t.isLocalStale = true, true
 	return fabric.Never
 }
 
 // confirmIdleTime follows another reflector's detection of the same silence. That one has waited for the host's run
 // queue, which the withdrawals of a wide failure lengthen, so this one does not. It returns the next deadline.
-func (r *Reflector) confirmIdleTime(now fabric.Instant, p *peer, gracePeriod bfd.GracePeriod) fabric.Instant {
+func (t *topology) confirmIdleTime(now fabric.Instant, p *peer, gracePeriod bfd.GracePeriod) fabric.Instant {
 	if dueAt := max(p.GetIdleDeadline().Add(gracePeriod.Slack), gracePeriod.Until); now < dueAt {
 		return dueAt
 	}
-	if r.view.isValid {
-		p.isSuspected, r.topology.isLocalStale = true, true
+	if t.reflector.view.isValid {
+		p.isSuspected, t.isLocalStale = true, true
 	}
 	return fabric.Never
 }
 
 // getSiteRoundTrip returns zero without a session with a reflector of site.
-func (r *Reflector) getSiteRoundTrip(site fabric.SiteID) time.Duration {
-	for _, p := range r.mesh {
+func (t *topology) getSiteRoundTrip(site fabric.SiteID) time.Duration {
+	for _, p := range t.reflector.mesh {
 		if !p.isClosed && p.Peer().Capability.Site == site {
 			return p.neighbor.roundTrip
 		}
@@ -88,10 +88,10 @@ func (t *topology) shouldReportLag(p *peer) bool {
 }
 
 // listMissing returns the switches that are configured or have been heard, and are not in switches.
-func (r *Reflector) listMissing(previous *wire.Adjacency, switches []fabric.RouterID) []fabric.RouterID {
+func (t *topology) listMissing(previous *wire.Adjacency, switches []fabric.RouterID) []fabric.RouterID {
 	known := fabric.MergeSorted(previous.Switches, previous.Missing)
 	if len(known) == 0 {
-		for _, client := range r.config.Switches {
+		for _, client := range t.reflector.config.Switches {
 			known = append(known, client.RouterID)
 		}
 		slices.Sort(known)

@@ -16,7 +16,7 @@ func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) e
 	previous := r.config
 	r.config = settings
 	for _, p := range r.clients {
-		if forbidden := r.listForbiddenRacks(p, p.replica.Racks.List()); len(forbidden) > 0 && !p.isClosed {
+		if forbidden := p.listForbiddenRacks(p.replica.Racks.List()); len(forbidden) > 0 && !p.isClosed {
 			r.config = previous
 			return fmt.Errorf("switch %v still has a link to rack %d: remove it there first", p.id, forbidden[0])
 		}
@@ -27,16 +27,16 @@ func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) e
 			r.closePeer(now, p, p.Fail(bgp.CeaseDeconfigured, "the peer was removed from the configuration"))
 		}
 	}
-	r.standard.DeleteRetainedPaths(r.isAllowed)
+	r.standard.DeleteRetainedPaths(r.connector.isAllowed)
 	r.replaceMembers(now)
 	r.server.SetTombstoneRetention(settings.TombstoneRetention)
 	for _, p := range r.clients {
 		if !p.isClosed {
-			r.grantRacks(p)
+			p.grantRacks()
 		}
 	}
 	r.timersDueAt = 0
-	r.announceStatus()
+	r.feed.announceStatus()
 	return nil
 }
 
@@ -83,8 +83,8 @@ func (r *Reflector) replaceMembers(now fabric.Instant) {
 }
 
 // listForbiddenRacks returns those of racks for which the switch p may not advertise.
-func (r *Reflector) listForbiddenRacks(p *peer, racks []fabric.RackID) (forbidden []fabric.RackID) {
-	client := r.findSwitch(p.id)
+func (p *peer) listForbiddenRacks(racks []fabric.RackID) (forbidden []fabric.RackID) {
+	client := p.reflector.findSwitch(p.id)
 	for _, rack := range racks {
 		if client != nil && !slices.Contains(client.Racks, rack) {
 			forbidden = append(forbidden, rack)
@@ -95,16 +95,16 @@ func (r *Reflector) listForbiddenRacks(p *peer, racks []fabric.RackID) (forbidde
 
 // grantRacks gives the switch p those racks of its last Hello that are permitted. It confirms them by
 // RackSegments once all are, so a new link stays out until this reflector's configuration has it too.
-func (r *Reflector) grantRacks(p *peer) {
+func (p *peer) grantRacks() {
 	if slices.Equal(p.replica.Racks.List(), p.requestedRacks) && !p.isRackSegmentsPending {
 		return
 	}
 	p.replica.Racks = table.RackSet{}
 	for _, rack := range p.requestedRacks {
-		if len(r.listForbiddenRacks(p, []fabric.RackID{rack})) == 0 {
+		if len(p.listForbiddenRacks([]fabric.RackID{rack})) == 0 {
 			p.replica.Racks.Add(rack)
 		} else {
-			r.logger.Warn("rack is not among the racks of the switch", "switch", p.id, "rack", rack)
+			p.reflector.logger.Warn("rack is not among the racks of the switch", "switch", p.id, "rack", rack)
 		}
 	}
 	if p.isRackSegmentsPending = len(p.replica.Racks.List()) < len(p.requestedRacks); p.replica.IsServed() {

@@ -32,17 +32,17 @@ func (d *redirection) addFormerRack(rack fabric.RackID) {
 }
 
 // flushFormerRacks sends the pending changes towards the former racks, whatever the pauses.
-func (r *Reflector) flushFormerRacks(now fabric.Instant) {
-	d := &r.feed.redirection
+func (f *feed) flushFormerRacks(now fabric.Instant) {
+	d := &f.redirection
 	for _, rack := range d.formerRacks {
 		remainder, hasToken := d.budget.Take(now, redirectionRate, redirectionBurst)
 		if !hasToken {
 			break
 		}
-		d.peers = r.appendWaitingPeers(d.peers[:0], r.attachments[rack])
+		d.peers = f.appendWaitingPeers(d.peers[:0], f.reflector.attachments.byRack[rack])
 		for _, p := range d.peers {
-			if d.budget = remainder; r.canAcceptChanges(now, p) {
-				r.flushPeer(now, p)
+			if d.budget = remainder; f.canAcceptChanges(now, p) {
+				f.flushPeer(now, p)
 			}
 		}
 		clear(d.peers)
@@ -52,7 +52,8 @@ func (r *Reflector) flushFormerRacks(now fabric.Instant) {
 
 // appendWaitingPeers appends the active feeds of the switches of links, and the reflectors that hear one of
 // those switches, if they have unsent changes. A reflector has some only at the origin of a move.
-func (r *Reflector) appendWaitingPeers(peers []*peer, links []fabric.Attachment) []*peer {
+func (f *feed) appendWaitingPeers(peers []*peer, links []fabric.Attachment) []*peer {
+	r := f.reflector
 	for index := range links {
 		if p := r.byEndpoint[links[index].Endpoint]; p != nil && p.isActive && p.replica.CountUnsent() > 0 {
 			peers = append(peers, p)

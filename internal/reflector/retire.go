@@ -29,20 +29,20 @@ func (r *Reflector) WithdrawUnusedBindings(now fabric.Instant, segment *table.Se
 
 // HasAttachment reports whether this reflector has a record, which may be a removal, of the link between rack and the switch id.
 func (r *Reflector) HasAttachment(rack fabric.RackID, id fabric.RouterID) bool {
-	return slices.ContainsFunc(r.attachments[rack], func(known fabric.Attachment) bool { return known.Switch == id })
+	return slices.ContainsFunc(r.attachments.byRack[rack], func(known fabric.Attachment) bool { return known.Switch == id })
 }
 
 // RemoveAttachment merges the removal of the link between rack and the switch id. Its sequence number is
 // fabric time, so it also supersedes a record of the dead switch that has not arrived here.
 func (r *Reflector) RemoveAttachment(now fabric.Instant, rack fabric.RackID, id fabric.RouterID) {
 	removal := fabric.Attachment{Rack: rack, Switch: id}
-	if index := slices.IndexFunc(r.attachments[rack], func(known fabric.Attachment) bool { return known.Switch == id }); index >= 0 {
-		removal = r.attachments[rack][index]
+	if index := slices.IndexFunc(r.attachments.byRack[rack], func(known fabric.Attachment) bool { return known.Switch == id }); index >= 0 {
+		removal = r.attachments.byRack[rack][index]
 	}
 	if !removal.IsRemoved {
 		removal.Sequence = max(removal.Sequence+1, fabric.Sequence(r.clock.Read(now)))
 		removal.State, removal.IsRemoved = fabric.LinkDown, true
-		r.applyAttachment(nil, &removal)
+		r.attachments.applyAttachment(nil, &removal)
 	}
 }
 

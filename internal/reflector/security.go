@@ -29,22 +29,23 @@ func (p *peer) authenticate(id fabric.RouterID, capability *wire.Capability) err
 	if capability.Role == wire.RoleReflector {
 		claimed.Role = node.CertifiedReflector
 	}
-	if r.authenticator == nil && len(r.config.MD5Keys) > 0 && r.config.RequiresAuthentication(r.config.Listen) {
+	if r.connector.authenticator == nil && len(r.config.MD5Keys) > 0 && r.config.RequiresAuthentication(r.config.Listen) {
 		return fmt.Errorf("%v needs TLS, which is not configured", claimed)
 	}
-	return node.CheckIdentity(r.authenticator, p.Connection, claimed)
+	return node.CheckIdentity(r.connector.authenticator, p.Connection, claimed)
 }
 
-func (r *Reflector) logRefusal(now fabric.Instant, p *peer) {
-	if now >= r.nextRefusalLogAt {
-		r.nextRefusalLogAt = now.Add(refusalLogInterval)
-		r.logger.Warn("peer refused", "remote", p.remote, "cause", p.refusal)
+func (c *connector) logRefusal(now fabric.Instant, p *peer) {
+	if now >= c.nextRefusalLogAt {
+		c.nextRefusalLogAt = now.Add(refusalLogInterval)
+		c.reflector.logger.Warn("peer refused", "remote", p.remote, "cause", p.refusal)
 	}
 }
 
 // enforceRackLimit closes the session of a switch whose record would add to a full rack, and reports
 // whether it did. Skipping the record would let the next barrier acknowledge it.
-func (r *Reflector) enforceRackLimit(now fabric.Instant, p *peer, record *fabric.Address) bool {
+func (p *peer) enforceRackLimit(now fabric.Instant, record *fabric.Address) bool {
+	r := p.reflector
 	limit := r.config.Limits.AddressesPerRack
 	if r.addresses.getRack(record.Location()).addressCount < limit {
 		return false

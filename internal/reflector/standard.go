@@ -45,7 +45,8 @@ func (r *Reflector) startStandardService() {
 
 func (p *peer) isStandard() bool { return p.id != 0 && p.Peer().Capability == nil }
 
-func (r *Reflector) addStandardPeer(now fabric.Instant, p *peer) {
+func (p *peer) addStandardPeer(now fabric.Instant) {
+	r := p.reflector
 	description := rib.Peer{Connection: p.Connection, RouterID: p.id, Address: p.remote.IP, Capabilities: p.Peer().Standard}
 	if targets := r.config.GetRouteTargets(p.id, p.remote.IP); targets != nil {
 		description.RouteTargets = make([]bgp.ExtendedCommunity, len(targets))
@@ -69,7 +70,8 @@ func (p *peer) HandleStandardMessage(now fabric.Instant, messageType bgp.Message
 	return p.reflector.standard.HandleMessage(now, p.Connection, messageType, body)
 }
 
-func (r *Reflector) removeStandardPeer(now fabric.Instant, p *peer, cause error) {
+func (p *peer) removeStandardPeer(now fabric.Instant, cause error) {
+	r := p.reflector
 	sent, _ := errors.AsType[*bgp.Notification](cause)
 	notification := sent.ConvertToHardReset()
 	if received, isReceived := errors.AsType[*session.PeerError](cause); isReceived {

@@ -6,7 +6,8 @@ import (
 )
 
 // updateSuspension follows the suspension of p's session.
-func (r *Reflector) updateSuspension(now fabric.Instant, p *peer) {
+func (p *peer) updateSuspension(now fabric.Instant) {
+	r := p.reflector
 	if p.OwesResumption() {
 		r.feed.isResumptionDue = true
 	}
@@ -22,14 +23,14 @@ func (r *Reflector) updateSuspension(now fabric.Instant, p *peer) {
 }
 
 // answerResumptions sends the topology, which must be current, to the peers that wait to resume.
-func (r *Reflector) answerResumptions(now fabric.Instant) {
-	if !r.feed.isResumptionDue {
+func (f *feed) answerResumptions(now fabric.Instant) {
+	if !f.isResumptionDue {
 		return
 	}
-	r.feed.isResumptionDue = false
-	for _, p := range r.connections {
+	f.isResumptionDue = false
+	for _, p := range f.reflector.connections {
 		if !p.isClosed && p.OwesResumption() {
-			r.flushPeer(now, p)
+			f.flushPeer(now, p)
 			p.SendResumption()
 		}
 	}

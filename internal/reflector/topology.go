@@ -21,7 +21,8 @@ const (
 // topology is the link-state database of the mesh, with the state of this reflector's own record.
 type topology struct {
 	linkstate.Database
-	self fabric.RouterID
+	reflector *Reflector
+	self      fabric.RouterID
 	// isLocalStale means that the own record must be rebuilt, and isSuperseded that the mesh holds a later one.
 	isLocalStale, isSuperseded bool
 	// shrunkAt is when the component last lost a reflector, whose last changes may have reached only this one.
@@ -90,39 +91,38 @@ func (t *topology) getRelaySlowdown(p *peer) int {
 	return len(t.GetAdjacency(p.id).Reflectors) / promptRelayerCount
 }
 
-func (r *Reflector) receiveAdjacency(source *peer, received *wire.Adjacency) {
-	t := &r.topology
+func (t *topology) receiveAdjacency(source *peer, received *wire.Adjacency) {
 	current := t.GetAdjacency(received.Reflector)
 	switch {
 	case current != nil && received.Sequence <= current.Sequence:
 	case received.Reflector == t.self:
 		// This is from before a restart, so the next record must go above it.
 		current.Sequence, t.isLocalStale, t.isSuperseded = received.Sequence, true, true
-	case r.findNeighbor(received.Reflector) != nil:
+	case t.reflector.findNeighbor(received.Reflector) != nil:
 		adjacency := *received
 		adjacency.Reflectors, adjacency.Switches = slices.Clone(received.Reflectors), slices.Clone(received.Switches)
 		adjacency.Lagging, adjacency.Missing = slices.Clone(received.Lagging), slices.Clone(received.Missing)
-		r.floodAdjacency(source, &adjacency)
+		t.floodAdjacency(source, &adjacency)
 	}
 }
 
-func (r *Reflector) floodAdjacency(source *peer, adjacency *wire.Adjacency) {
-	r.topology.SetAdjacency(adjacency)
-	for _, p := range r.mesh {
+func (t *topology) floodAdjacency(source *peer, adjacency *wire.Adjacency) {
+	t.SetAdjacency(adjacency)
+	for _, p := range t.reflector.mesh {
 		if p == source || p.id == adjacency.Reflector {
 			continue
 		}
 		if index, isQueued := slices.BinarySearch(p.queue.adjacencies, adjacency.Reflector); !isQueued {
 			p.queue.adjacencies = slices.Insert(p.queue.adjacencies, index, adjacency.Reflector)
 		}
-		p.queue.isUrgent = p.queue.isUrgent || r.topology.needsRelay(source, p)
+		p.queue.isUrgent = p.queue.isUrgent || t.needsRelay(source, p)
 	}
 }
 
-func (r *Reflector) updateTopology(now fabric.Instant) {
-	t := &r.topology
+func (t *topology) updateTopology(now fabric.Instant) {
+	r := t.reflector
 	if t.isLocalStale {
-		r.updateLocalAdjacency(now)
+		t.updateLocalAdjacency(now)
 	}
 	if !t.IsStale() {
 		return
@@ -130,7 +130,7 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 	previous := t.Component
 	changes := t.Update()
 	if t.isLocalStale = t.isLocalStale || changes.Missing; changes.Component {
-		r.announceStatus()
+		r.feed.announceStatus()
 	}
 	if changes.Component && len(fabric.SubtractSorted(previous, t.Component)) > 0 {
 		t.shrunkAt = now
@@ -151,15 +151,15 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 
 // updateLocalAdjacency lists a reflector once it replicates, and a switch once its
 // attachment records are current.
-func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
-	t := &r.topology
+func (t *topology) updateLocalAdjacency(now fabric.Instant) {
+	r := t.reflector
 	previous := t.GetAdjacency(t.self)
 	local := &wire.Adjacency{
 		Reflector: t.self, Sequence: max(previous.Sequence+1, fabric.Sequence(r.clock.Read(now))),
 	}
 	for _, p := range r.connections {
 		switch {
-		case p.isClosed || p.isAbsent && !r.isReturning(now, p) || p.isOverdue:
+		case p.isClosed || p.isAbsent && !r.view.isReturning(now, p) || p.isOverdue:
 			continue
 		case p.neighbor != nil && p.IsStarted() && p.replica.IsIntroduced():
 			local.Reflectors = append(local.Reflectors, p.id)
@@ -178,10 +178,10 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 	slices.Sort(local.Reflectors)
 	slices.Sort(local.Switches)
 	slices.Sort(local.Lagging)
-	local.Missing = r.listMissing(previous, local.Switches)
+	local.Missing = t.listMissing(previous, local.Switches)
 	if t.isSuperseded || !slices.Equal(local.Lagging, previous.Lagging) ||
 		!slices.Equal(local.Reflectors, previous.Reflectors) || !slices.Equal(local.Switches, previous.Switches) {
-		r.floodAdjacency(nil, local)
+		t.floodAdjacency(nil, local)
 	}
 	t.isLocalStale, t.isSuperseded = false, false
 }

@@ -23,27 +23,28 @@ type unattachedState struct {
 	checkAt fabric.Instant
 }
 
-func (r *Reflector) expireUnattachedRacks(now fabric.Instant) {
-	state := &r.orphans.unattached
+func (o *orphanState) expireUnattachedRacks(now fabric.Instant) {
+	r := o.reflector
+	state := &o.unattached
 	if now < state.checkAt || !r.recovery.isServing {
 		return
 	}
 	previous, budget := state.since, orphanBudget
 	state.since, state.checkAt = nil, now.Add(orphanDelay/2)
-	isEveryReflectorServing := r.isMeshComplete() && len(r.mesh) == len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.status.IsServing })
-	isConfigured := r.replaceLostAttachments(now)
+	isEveryReflectorServing := r.feed.isMeshComplete() && len(r.mesh) == len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.status.IsServing })
+	isConfigured := o.replaceLostAttachments(now)
 	for _, rack := range r.addresses.byRack.ListKeys() {
-		if r.addresses.expired.Contains(rack) && r.isEveryLinkRemoved(rack) {
+		if r.addresses.expired.Contains(rack) && o.isEveryLinkRemoved(rack) {
 			// The operator has removed the rack, which can therefore deny none of its addresses.
-			budget = r.withdrawRack(now, rack, budget, true)
+			budget = o.withdrawRack(now, rack, budget, true)
 		}
 		if r.addresses.getRack(rack).addressCount == 0 || !isEveryReflectorServing {
 			continue
 		}
-		if r.isEveryLinkRemoved(rack) {
-			budget = r.withdrawStaticSegments(now, rack, budget)
+		if o.isEveryLinkRemoved(rack) {
+			budget = o.withdrawStaticSegments(now, rack, budget)
 		}
-		if len(r.attachments[rack]) > 0 || isConfigured[rack] {
+		if len(r.attachments.byRack[rack]) > 0 || isConfigured[rack] {
 			continue
 		}
 		if state.since == nil {
@@ -54,7 +55,7 @@ func (r *Reflector) expireUnattachedRacks(now fabric.Instant) {
 			since = now
 		}
 		if state.since[rack] = since; now.Sub(since) >= unattachedDelay {
-			if budget = r.withdrawRack(now, rack, budget, true); budget <= 0 {
+			if budget = o.withdrawRack(now, rack, budget, true); budget <= 0 {
 				state.checkAt = now
 			}
 		}
@@ -62,14 +63,15 @@ func (r *Reflector) expireUnattachedRacks(now fabric.Instant) {
 }
 
 // isEveryLinkRemoved reports whether rack has had links to the fabric's own switches only, and has none left.
-func (r *Reflector) isEveryLinkRemoved(rack fabric.RackID) bool {
-	links := r.attachments[rack]
+func (o *orphanState) isEveryLinkRemoved(rack fabric.RackID) bool {
+	links := o.reflector.attachments.byRack[rack]
 	return len(links) > 0 && !slices.ContainsFunc(links, func(link fabric.Attachment) bool { return !link.IsRemoved || isThirdPartyLink(link) })
 }
 
 // withdrawStaticSegments withdraws the entries of the static_segments of rack, which no switch ages after the removal of its
 // last link. A switch that gets a link to rack advertises its own again. It returns what remains of budget.
-func (r *Reflector) withdrawStaticSegments(now fabric.Instant, rack fabric.RackID, budget int) int {
+func (o *orphanState) withdrawStaticSegments(now fabric.Instant, rack fabric.RackID, budget int) int {
+	r := o.reflector
 	for _, vni := range r.addresses.listRackSegments(rack) {
 		if record, _ := r.server.GetAddress(fabric.Key{VNI: vni, MAC: packet.GetRackMAC(rack)}); record.Location() == rack && budget > 0 {
 			record.Withdraw(r.server.GetWithdrawalTime(now), true)
@@ -82,22 +84,23 @@ func (r *Reflector) withdrawStaticSegments(now fabric.Instant, rack fabric.RackI
 
 // replaceLostAttachments writes a record for each configured link that has none, if its rack has addresses. The reflectors
 // have then lost it together, while other switches may still hold it. It returns the racks that are configured.
-func (r *Reflector) replaceLostAttachments(now fabric.Instant) map[fabric.RackID]bool {
+func (o *orphanState) replaceLostAttachments(now fabric.Instant) map[fabric.RackID]bool {
+	r := o.reflector
 	isConfigured := map[fabric.RackID]bool{}
 	for _, client := range r.config.Switches {
 		p := r.byAddress[client.Address].session
 		for _, rack := range client.Racks {
 			isConfigured[rack] = true
-			index := slices.IndexFunc(r.attachments[rack], func(known fabric.Attachment) bool { return known.Switch == client.RouterID })
+			index := slices.IndexFunc(r.attachments.byRack[rack], func(known fabric.Attachment) bool { return known.Switch == client.RouterID })
 			switch {
-			case index >= 0 && r.attachments[rack][index].IsRemoved && r.attachments[rack][index].Sequence == placeholderSequence+1:
+			case index >= 0 && r.attachments.byRack[rack][index].IsRemoved && r.attachments.byRack[rack][index].Sequence == placeholderSequence+1:
 				// The switch has removed only the placeholder, and no record from before it.
-				removal := r.attachments[rack][index]
+				removal := r.attachments.byRack[rack][index]
 				removal.Sequence = fabric.Sequence(r.clock.Read(now))
-				r.applyAttachment(nil, &removal)
+				r.attachments.applyAttachment(nil, &removal)
 			case index >= 0 || r.addresses.getRack(rack).addressCount == 0:
 			case p == nil || !p.isReady:
-				r.applyAttachment(nil, newPlaceholder(rack, client))
+				r.attachments.applyAttachment(nil, newPlaceholder(rack, client))
 			case !slices.Contains(p.requestedRacks, rack):
 				r.RemoveAttachment(now, rack, client.RouterID)
 			}
