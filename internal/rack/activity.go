@@ -8,6 +8,9 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 )
 
+// lifecycle begins and ends the location epochs of a host's VMs.
+type lifecycle struct{ host *Host }
+
 // A port can outlive its guest's location epoch, and precede it. So only the guest's own frames, or the orchestrator's
 // word, make a rack take an address from another.
 
@@ -49,10 +52,10 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 	case activityFailed:
 		return wrapVMError(id, key, ErrFailedVM)
 	case activityPrepared, activitySuperseded:
-		host.beginLocationEpoch(now, now, rack, index)
+		host.lifecycle.beginLocationEpoch(now, now, rack, index)
 	case activityActive:
 		if rack.migrations.departures[key] != nil {
-			host.renewClaim(now, rack, index)
+			host.lifecycle.renewClaim(now, rack, index)
 		} else if entry := &rack.vms.entries[index]; entry.isManaged && !entry.hasPort {
 			// No frame of a guest could show later that this call has followed another rack's claim.
 			entry.confirmedAt = host.readFabricTime(now, rack)
@@ -64,14 +67,14 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 }
 
 // renewClaim follows the orchestrator's word that the active VM at index has stayed here, although it was to migrate.
-func (host *Host) renewClaim(now fabric.Instant, rack *rack, index slot) {
+func (lifecycle *lifecycle) renewClaim(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	if entry.isManaged {
-		entry.beginClaim(claimCanceled, host.readFabricTime(now, rack))
-		host.activate(now, rack, index)
+		entry.beginClaim(claimCanceled, lifecycle.host.readFabricTime(now, rack))
+		lifecycle.activate(now, rack, index)
 	}
-	host.beginLocationEpoch(now, now, rack, index)
-	host.observeChange(rack.id, rack.vms.entries[index].key)
+	lifecycle.beginLocationEpoch(now, now, rack, index)
+	lifecycle.host.observeChange(rack.id, rack.vms.entries[index].key)
 }
 
 // FailVM stops announcing a VM whose device is gone, so its address ages out unless another rack takes it.
@@ -101,24 +104,24 @@ func (rack *rack) deactivate(entry *vm, reason activity) {
 	rack.discardAnnouncements(entry.key)
 }
 
-func (host *Host) supersedeVM(now fabric.Instant, rack *rack, entry *vm) {
+func (lifecycle *lifecycle) supersedeVM(now fabric.Instant, rack *rack, entry *vm) {
 	rack.deactivate(entry, activitySuperseded)
 	owner := entry.key
 	if port := rack.ports.byKey[entry.key]; port != nil {
 		owner, port.supersededAt = port.key, now
 	}
-	host.observeChange(rack.id, owner)
+	lifecycle.host.observeChange(rack.id, owner)
 }
 
 // activate announces the VM at index, under a version above the one that has superseded it.
-func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
+func (lifecycle *lifecycle) activate(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	previous, owner := entry.activity, entry.key
 	switch previous {
 	case activitySuperseded:
-		entry.beginClaim(claimReclaiming, host.readFabricTime(now, rack))
+		entry.beginClaim(claimReclaiming, lifecycle.host.readFabricTime(now, rack))
 	case activityPrepared:
-		host.numberLocationEpoch(now, rack, entry)
+		lifecycle.host.announcer.numberLocationEpoch(now, rack, entry)
 	case activityActive, activityFailed:
 	}
 	entry.activity, entry.isAccepted, entry.isRestored = activityActive, false, false
@@ -132,27 +135,27 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 		}
 	}
 	if previous != activityActive {
-		host.observeChange(rack.id, owner)
-		host.Migrator.resetMigrations(now, rack, entry.key)
+		lifecycle.host.observeChange(rack.id, owner)
+		lifecycle.host.Migrator.resetMigrations(now, rack, entry.key)
 	}
 }
 
 // beginLocationEpoch follows the first sign, no earlier than seenAt, that the guest of the VM at index is here.
-func (host *Host) beginLocationEpoch(now, seenAt fabric.Instant, rack *rack, index slot) {
+func (lifecycle *lifecycle) beginLocationEpoch(now, seenAt fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	entry.presentAt, entry.seenAt, entry.isMigration = now, seenAt.Add(minPortLocationEpoch), entry.isMigration || entry.activity != activityActive
 	entry.isLocationEpochKnown = false
-	host.announceGuest(now, rack, index)
+	lifecycle.announceGuest(now, rack, index)
 }
 
 // announceGuest activates the VM at index if necessary, and announces what depends on its guest's last-seen stamp.
-func (host *Host) announceGuest(now fabric.Instant, rack *rack, index slot) {
+func (lifecycle *lifecycle) announceGuest(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	if entry.activity != activityActive || !entry.isManaged {
-		host.activate(now, rack, index)
+		lifecycle.activate(now, rack, index)
 	}
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
-		host.announceVirtualMACs(now, rack, port)
+		lifecycle.host.prober.announceVirtualMACs(now, rack, port)
 	}
 }
 
@@ -164,45 +167,45 @@ func (entry *vm) isActivatedBy(frame []byte) bool {
 }
 
 // admitPortFrame records that the guest of port has sent frame. It returns the source VM, or nil if it drops frame.
-func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) *vm {
+func (lifecycle *lifecycle) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) *vm {
 	index, entry := rack.vms.findHosted(port.key)
 	mac, isRARP := packet.GetSource(frame), packet.GetEtherType(frame) == packet.EtherTypeRARP
 	if entry.activity == activityFailed || entry.activity == activityPrepared && !entry.isActivatedBy(frame) {
-		host.counters.PortInactive++
+		lifecycle.host.counters.PortInactive++
 		return nil
 	}
 	claimedIP := packet.GetClaimedIP(frame)
 	if mac != port.key.MAC {
-		if index, entry = host.claimVirtualMAC(now, rack, port, mac); entry == nil {
-			host.counters.countPortDrop(port, portpolicy.SourceMAC)
+		if index, entry = lifecycle.host.prober.claimVirtualMAC(now, rack, port, mac); entry == nil {
+			lifecycle.host.counters.countPortDrop(port, portpolicy.SourceMAC)
 			return nil
 		}
-		host.recordFurtherIP(now, rack, port, mac, claimedIP)
+		lifecycle.host.prober.recordFurtherIP(now, rack, port, mac, claimedIP)
 	} else if claimedIP.IsUnicast() {
 		port.lastIP = claimedIP
-		host.recordGuestIP(now, rack, port, entry, claimedIP.ToIPv4())
+		lifecycle.host.prober.recordGuestIP(now, rack, port, entry, claimedIP.ToIPv4())
 	}
-	host.recordProbeTarget(now, rack, port, entry, frame)
+	lifecycle.host.prober.recordProbeTarget(now, rack, port, entry, frame)
 	switch {
 	case entry.activity == activitySuperseded && sentAfter < port.supersededAt && !isProbeReply(frame):
 		// The guest may have sent it just before it left.
-		host.counters.PortInactive++
+		lifecycle.host.counters.PortInactive++
 		return nil
 	case entry.seenAt == 0 && !entry.isResumed || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
-		host.beginLocationEpoch(now, sentAfter, rack, index)
+		lifecycle.beginLocationEpoch(now, sentAfter, rack, index)
 	case entry.seenAt == 0 && entry.isAccepted:
 		// The switches have confirmed the location epoch since the restart, so it remains durable.
 		if port.key == entry.key {
-			host.announceVirtualMACs(now, rack, port)
+			lifecycle.host.prober.announceVirtualMACs(now, rack, port)
 		}
 	case entry.seenAt == 0:
 		// The guest has not just arrived, so it may leave within minPortLocationEpoch.
-		host.announceGuest(now, rack, index)
+		lifecycle.announceGuest(now, rack, index)
 	case entry.activity == activitySuperseded && port.isFailback(entry, frame):
-		host.beginLocationEpoch(now, sentAfter, rack, index)
+		lifecycle.beginLocationEpoch(now, sentAfter, rack, index)
 	case entry.activity == activitySuperseded:
 		// The location epoch continues, so that the switches back off if the MAC is alive in two racks.
-		host.activate(now, rack, index)
+		lifecycle.activate(now, rack, index)
 	}
 	// beginLocationEpoch may have moved the entries.
 	entry = &rack.vms.entries[index]

@@ -27,13 +27,13 @@ func (host *Host) QueryAdmission(now fabric.Instant, id fabric.RackID, key fabri
 	default:
 		query.Revision = entry.revision
 	}
-	host.sendQueries(now, rack, query, rack.getAdmission(key))
+	host.announcer.sendQueries(now, rack, query, rack.getAdmission(key))
 }
 
-func (host *Host) sendQueries(now fabric.Instant, rack *rack, query packet.Announcement, answers admission) {
+func (announcer *announcer) sendQueries(now fabric.Instant, rack *rack, query packet.Announcement, answers admission) {
 	for index := range rack.links {
 		if link := &rack.links[index]; link.isAwaited(answers) {
-			host.queueEntry(now, rack, link, query)
+			announcer.queueEntry(now, rack, link, query)
 		}
 	}
 }
@@ -52,7 +52,7 @@ func (host *Host) QueryCandidate(now fabric.Instant, id fabric.RackID, key fabri
 	if rack.migrations.candidates[key] == nil {
 		rack.migrations.candidates[key] = admission{}
 	}
-	host.sendQueries(now, rack, packet.Announcement{Key: key, Sequence: sequence, IsQuery: true}, rack.migrations.candidates[key])
+	host.announcer.sendQueries(now, rack, packet.Announcement{Key: key, Sequence: sequence, IsQuery: true}, rack.migrations.candidates[key])
 	return rack.describeAnswers(key, rack.migrations.candidates[key])
 }
 

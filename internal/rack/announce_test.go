@@ -384,7 +384,7 @@ func TestBulkWaitsForAcks(t *testing.T) {
 	f := newFixture(t, makeRacks(40, 1000)...)
 	f.host.AnnounceAll(f.Now)
 	f.RunFor(100 * bulkStepInterval)
-	if count := f.host.countInFlight(); count <= maxInFlight || count > maxInFlight+maxStepBudget {
+	if count := f.host.announcer.countInFlight(); count <= maxInFlight || count > maxInFlight+maxStepBudget {
 		t.Errorf("%d of 40,000 VMs were announced without a verdict, expected just over %d", count, maxInFlight)
 	}
 }

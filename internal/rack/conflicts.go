@@ -38,13 +38,13 @@ func (host *Host) getLocationEpochRevision(now fabric.Instant, rack *rack, entry
 }
 
 // numberLocationEpoch sets the version of a VM that becomes active for the first time, above any deletion of it in rack.
-func (host *Host) numberLocationEpoch(now fabric.Instant, rack *rack, entry *vm) {
-	entry.sequence = cmp.Or(entry.sequence, host.readWallClock(now))
-	entry.revision = host.getLocationEpochRevision(now, rack, entry)
+func (announcer *announcer) numberLocationEpoch(now fabric.Instant, rack *rack, entry *vm) {
+	entry.sequence = cmp.Or(entry.sequence, announcer.host.readWallClock(now))
+	entry.revision = announcer.host.getLocationEpochRevision(now, rack, entry)
 	if index, isFound := rack.vms.deletedByKey[entry.key]; isFound {
 		if deleted := &rack.vms.entries[index]; deleted.sequence >= entry.sequence {
 			entry.sequence, entry.revision = deleted.sequence, deleted.revision
-			entry.beginClaim(claimOrdinary, host.readFabricTime(now, rack))
+			entry.beginClaim(claimOrdinary, announcer.host.readFabricTime(now, rack))
 		}
 		rack.vms.release(index)
 	}
@@ -93,16 +93,16 @@ func (host *Host) RestoreLocationEpoch(now fabric.Instant, id fabric.RackID, key
 	if rack, index, err := host.findVM(id, key); err == nil {
 		entry := &rack.vms.entries[index]
 		entry.sequence, entry.isRestored, entry.isLocationEpochRestored, entry.isConfigured = cmp.Or(sequence, entry.sequence), true, true, true
-		host.restoreRevision(now, entry, revision, times)
+		host.announcer.restoreRevision(now, entry, revision, times)
 	}
 }
 
 // restoreRevision continues the location epoch of an earlier process, so a claim that another rack has made meanwhile is the later one.
-func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp, times LocationEpochTimes) {
+func (announcer *announcer) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp, times LocationEpochTimes) {
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
 		entry.restore(saved, times)
 	} else {
-		entry.presentAt, entry.isLocationEpochKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now))))), true
+		entry.presentAt, entry.isLocationEpochKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(announcer.host.readWallClock(now))))), true
 	}
 }
 
@@ -169,18 +169,18 @@ func (entry *vm) resolveRejection(ack *packet.Ack, winner *fabric.Address) resol
 
 // handleRejection adopts the version that has beaten a managed VM. That may be the VM's next location epoch, so a real guest
 // must show that it is still here before the rack goes above it.
-func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ack *packet.Ack) {
-	entry, fabricTime := &rack.vms.entries[index], host.readFabricTime(now, rack)
+func (announcer *announcer) handleRejection(now fabric.Instant, rack *rack, index slot, ack *packet.Ack) {
+	entry, fabricTime := &rack.vms.entries[index], announcer.host.readFabricTime(now, rack)
 	winner := fabric.Address{Sequence: ack.WinningSequence, Revision: ack.WinningRevision}
 	result := entry.resolveRejection(ack, &winner)
-	host.counters.Rejections++
+	announcer.host.counters.Rejections++
 	entry.adopt(&winner)
 	entry.mayHaveExpired, entry.isAccepted = false, false
 	switch result {
 	case resolutionYield:
-		host.supersedeVM(now, rack, entry)
+		announcer.host.lifecycle.supersedeVM(now, rack, entry)
 		if port := rack.ports.byKey[entry.key]; port != nil {
-			host.probeOwner(now, port, entry)
+			announcer.host.prober.probeOwner(now, port, entry)
 		}
 		return
 	case resolutionRepeat:
@@ -193,7 +193,7 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ac
 		entry.beginClaim(claimOrdinary, fabricTime)
 	}
 	rack.startTimer(now, index, true)
-	host.observeChange(rack.id, entry.key)
+	announcer.host.observeChange(rack.id, entry.key)
 }
 
 // canBeSuperseded is false for an emulated VM that is known to be here, because this process has begun its location epoch.

@@ -49,32 +49,32 @@ func (rack *rack) needsReview(source *vm, frame []byte) bool {
 }
 
 // deliverOnBehalf delivers a frame from a switch as if the port of its source had sent it.
-func (host *Host) deliverOnBehalf(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
+func (prober *prober) deliverOnBehalf(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
 	ingress := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}]
 	if ingress != nil && ingress.backup != nil {
 		ingress = ingress.backup
 	}
 	if target, isTaken := rack.findTarget(vni, frame); isTaken {
-		host.deliverLocally(now, now, rack, vni, ingress, target, frame)
+		prober.host.bridge.deliverLocally(now, now, rack, vni, ingress, target, frame)
 	}
 }
 
 // repeatReviews follows a transition of changed. The other racks may have had the frames that it has lost, so they get none of them.
-func (host *Host) repeatReviews(now fabric.Instant, rack *rack, changed *link) {
+func (prober *prober) repeatReviews(now fabric.Instant, rack *rack, changed *link) {
 	for _, review := range changed.reviews.recordLinkChange(now, changed.session.IsUp()) {
 		switch source := rack.vms.findActive(fabric.Key{VNI: review.vni, MAC: packet.GetSource(review.frame)}); {
 		case source == nil:
 		case rack.needsReview(source, review.frame):
-			host.sendLinkFrame(now, rack, source, review.frame, originPortRepeated)
+			prober.host.bridge.sendLinkFrame(now, rack, source, review.frame, originPortRepeated)
 		default:
-			host.deliverOnBehalf(now, rack, review.vni, review.frame)
+			prober.deliverOnBehalf(now, rack, review.vni, review.frame)
 		}
 	}
 }
 
 // defendDeclaration follows the delivery of an announcement of ip by another guest to port, whose VM is owner.
-func (host *Host) defendDeclaration(rack *rack, port *attachedPort, owner *vm, ip fabric.IP) {
+func (prober *prober) defendDeclaration(rack *rack, port *attachedPort, owner *vm, ip fabric.IP) {
 	if rack.declares(owner, ip) {
-		host.probeDeclaredIP(port, ip)
+		prober.probeDeclaredIP(port, ip)
 	}
 }

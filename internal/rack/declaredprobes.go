@@ -41,7 +41,7 @@ type declarationScan struct {
 }
 
 // advanceDeclarationScan reports no deadline, because BFD wakes the host often enough.
-func (host *Host) advanceDeclarationScan(now fabric.Instant, rack *rack) {
+func (prober *prober) advanceDeclarationScan(now fabric.Instant, rack *rack) {
 	for scan := &rack.ports.scan; len(scan.queue) > 0 && max(scan.queue[0].declared.scanAt, scan.busyUntil) <= now; {
 		port := scan.queue[0]
 		if scan.queue[0], scan.queue = nil, scan.queue[1:]; rack.ports.byKey[port.key] != port {
@@ -49,7 +49,7 @@ func (host *Host) advanceDeclarationScan(now fabric.Instant, rack *rack) {
 		}
 		port.declared.scanAt, scan.queue = now.Add(unansweredClaimInterval), append(scan.queue, port)
 		if owner := rack.vms.findActive(port.key); owner != nil && port.lentVM == nil {
-			cost := time.Duration(host.probeDeclaredIPs(now, port, owner)) * declaredProbeCost
+			cost := time.Duration(prober.probeDeclaredIPs(now, port, owner)) * declaredProbeCost
 			scan.busyUntil = max(scan.busyUntil, now.Add(-declaredProbeBurst)).Add(cost)
 		}
 	}
@@ -57,42 +57,42 @@ func (host *Host) advanceDeclarationScan(now fabric.Instant, rack *rack) {
 
 // probeDeclaredIPs probes each declared IP of port without a recent answer, and returns their number.
 // The route has claimed owner.ip, so that is probed only from a rival's announcement until its answer.
-func (host *Host) probeDeclaredIPs(now fabric.Instant, port *attachedPort, owner *vm) (ipCount int) {
+func (prober *prober) probeDeclaredIPs(now fabric.Instant, port *attachedPort, owner *vm) (ipCount int) {
 	probes, routeIP := &port.declared, owner.ip.ToIP()
 	probes.round++
 	for _, ip := range port.policy.IPs {
 		if claimedAt, isProbed := probes.claimedAt[ip]; ip != routeIP && (!isProbed || claimedAt == fabric.Never || now.Sub(claimedAt) >= answeredClaimInterval) {
-			host.probeDeclaredIP(port, ip)
+			prober.probeDeclaredIP(port, ip)
 			ipCount++
 		}
 	}
 	if probes.isUnanswered(routeIP) {
-		host.probeDeclaredIP(port, routeIP)
+		prober.probeDeclaredIP(port, routeIP)
 		ipCount++
 	}
 	return ipCount
 }
 
 // claimDeclaredIPs follows the first acceptance of a location epoch of entry, and a change of its declaration.
-func (host *Host) claimDeclaredIPs(now fabric.Instant, rack *rack, entry *vm) {
+func (prober *prober) claimDeclaredIPs(now fabric.Instant, rack *rack, entry *vm) {
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
 		port.declared.claimedAt = nil
-		host.probeDeclaredIPs(now, port, entry)
+		prober.probeDeclaredIPs(now, port, entry)
 	}
 }
 
 // probeDeclaredIP probes ip at the own MAC of port, and at one of its further MACs per round.
-func (host *Host) probeDeclaredIP(port *attachedPort, ip fabric.IP) {
+func (prober *prober) probeDeclaredIP(port *attachedPort, ip fabric.IP) {
 	probes, targets := &port.declared, []fabric.MAC{port.key.MAC}
 	if count := len(port.virtualMACs); count > 0 {
 		targets = append(targets, port.virtualMACs[probes.round%count])
 	}
 	for _, target := range targets {
-		host.frame = packet.AppendIPProbe(host.frame[:0], packet.GetSearchProbe(), target, ip)
-		if request, isARP := packet.DecodeARP(host.frame); isARP {
-			host.writeARPProbes(port, target, packet.VLANTags{}, &request, probes.isUnanswered(ip) || port.neighborCache.ignoresSelfProbes)
+		prober.host.frame = packet.AppendIPProbe(prober.host.frame[:0], packet.GetSearchProbe(), target, ip)
+		if request, isARP := packet.DecodeARP(prober.host.frame); isARP {
+			prober.writeARPProbes(port, target, packet.VLANTags{}, &request, probes.isUnanswered(ip) || port.neighborCache.ignoresSelfProbes)
 		} else {
-			host.writeToPort(port, host.frame)
+			prober.host.bridge.writeToPort(port, prober.host.frame)
 		}
 	}
 	if probes.claimedAt == nil {
@@ -103,7 +103,7 @@ func (host *Host) probeDeclaredIP(port *attachedPort, ip fabric.IP) {
 
 // recordDeclaredAnswer looks for the answer to probeDeclaredIP in frame, which source has sent on port. The answer
 // to a self probe is addressed to the guest, so the rack sends the claim in its place. Any other reaches a switch by itself.
-func (host *Host) recordDeclaredAnswer(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) {
+func (prober *prober) recordDeclaredAnswer(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) {
 	destination := packet.GetDestination(frame)
 	if len(port.declared.claimedAt) == 0 || destination != source.key.MAC && destination != packet.GetRackMAC(fabric.NoRack) {
 		return
@@ -113,9 +113,9 @@ func (host *Host) recordDeclaredAnswer(now fabric.Instant, rack *rack, port *att
 		return
 	}
 	if port.declared.claimedAt[claim.IP] = now; destination == source.key.MAC {
-		host.frame = packet.AppendIPProbe(host.frame[:0], packet.GetSearchProbe(), source.key.MAC, claim.IP)
-		if request, isARP := packet.DecodeARP(host.frame); isARP {
-			host.sendProbeReply(now, rack, source, request)
+		prober.host.frame = packet.AppendIPProbe(prober.host.frame[:0], packet.GetSearchProbe(), source.key.MAC, claim.IP)
+		if request, isARP := packet.DecodeARP(prober.host.frame); isARP {
+			prober.sendProbeReply(now, rack, source, request)
 		}
 	}
 }

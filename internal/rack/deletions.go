@@ -36,7 +36,7 @@ func (rack *rack) startDeletion(now fabric.Instant, index slot) {
 }
 
 // handleDeletionAck handles an answer about the deleted VM at index.
-func (host *Host) handleDeletionAck(now fabric.Instant, rack *rack, index slot, ack *packet.Ack) {
+func (announcer *announcer) handleDeletionAck(now fabric.Instant, rack *rack, index slot, ack *packet.Ack) {
 	winner := fabric.Address{Sequence: ack.WinningSequence, Revision: ack.WinningRevision}
 	switch entry := &rack.vms.entries[index]; {
 	case ack.Refusal != packet.NotRefused:
@@ -47,7 +47,7 @@ func (host *Host) handleDeletionAck(now fabric.Instant, rack *rack, index slot, 
 	case ack.IsElsewhere && (winner.Sequence > entry.sequence || !ack.IsDeleted && !ack.IsAccepted) && entry.outranks(&winner):
 		// The VM had come back from that location epoch. Only the other rack knows whether a guest still runs there.
 		entry.adopt(&winner)
-		entry.stepAbove(challengeOffset, host.readFabricTime(now, rack))
+		entry.stepAbove(challengeOffset, announcer.host.readFabricTime(now, rack))
 		entry.isRetained = false
 		rack.startTimer(now, index, true)
 	case ack.IsAccepted, entry.isRetained && ack.IsDeleted && !ack.IsElsewhere && ack.WinningSequence == entry.sequence:
@@ -55,7 +55,7 @@ func (host *Host) handleDeletionAck(now fabric.Instant, rack *rack, index slot, 
 		rack.vms.retainDeletion(now, index)
 	case ack.WinningSequence == entry.sequence && !ack.IsElsewhere && !entry.isRetained:
 		// An earlier process has not saved its last revision. Any nonzero one makes the next ack name that.
-		entry.stepAbove(time.Nanosecond, host.readFabricTime(now, rack))
+		entry.stepAbove(time.Nanosecond, announcer.host.readFabricTime(now, rack))
 		entry.revision = max(entry.revision, ack.WinningRevision)
 		rack.startTimer(now, index, true)
 	default:

@@ -35,25 +35,25 @@ type fanOutQueue struct {
 }
 
 // startFanOut runs or queues next, whose frame is valid only during the call.
-func (host *Host) startFanOut(now fabric.Instant, rack *rack, next fanOut) {
-	switch queue := &host.fanOuts; {
+func (bridge *bridge) startFanOut(now fabric.Instant, rack *rack, next fanOut) {
+	switch queue := &bridge.fanOuts; {
 	case len(rack.ports.byVNI[next.vni]) == 0 || queue.writeCount < fanOutBudget && !queue.pending.HasKey(next.vni):
-		host.runFanOut(now, rack, &next)
+		bridge.runFanOut(now, rack, &next)
 	case queue.pending.HasRoom(next.vni, fanOutCapacity):
 		next.frame = slices.Clone(next.frame)
 		queue.pending.Push(next.vni, next)
 	default:
-		host.counters.FanOutQueue++
+		bridge.host.counters.FanOutQueue++
 	}
 }
 
 // continueFanOuts renews the budget, runs the next queued fan-outs, and returns the next deadline.
-func (host *Host) continueFanOuts(now fabric.Instant) fabric.Instant {
-	queue := &host.fanOuts
+func (bridge *bridge) continueFanOuts(now fabric.Instant) fabric.Instant {
+	queue := &bridge.fanOuts
 	for queue.writeCount = 0; queue.pending.Count() > 0 && queue.writeCount < fanOutBudget; {
 		next := queue.pending.Pop()
-		if rack := host.racksByID[next.rack]; rack != nil {
-			host.runFanOut(now, rack, &next)
+		if rack := bridge.host.racksByID[next.rack]; rack != nil {
+			bridge.runFanOut(now, rack, &next)
 		}
 	}
 	if queue.writeCount = 0; queue.pending.Count() > 0 {
@@ -62,7 +62,7 @@ func (host *Host) continueFanOuts(now fabric.Instant) fabric.Instant {
 	return fabric.Never
 }
 
-func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
+func (bridge *bridge) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 	// A third-party switch may have flooded it.
 	if packet.IsLinkConstrained(packet.GetDestination(current.frame)) {
 		return
@@ -70,7 +70,7 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 	source := packet.GetSource(current.frame)
 	if packet.IsProbe(current.frame) && current.ingress == nil {
 		if request, _ := packet.DecodeARP(current.frame); request.Operation == packet.ARPRequest {
-			host.searchIP(now, rack, current.vni, &request)
+			bridge.host.prober.searchIP(now, rack, current.vni, &request)
 			return
 		}
 	}
@@ -81,8 +81,8 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 		// A guest that has migrated here since sentAt may have had the frame in its previous rack.
 		isForOwner := owner != nil && port.key.MAC != source && port.migratedAt <= current.sentAt
 		if port != current.ingress && port.lentVM == nil && (isForOwner || owner == nil && rack.hasLiveVirtualMAC(port)) {
-			if host.writeToPort(port, current.frame); isForOwner && claim.Kind == packet.ClaimByAnnouncement {
-				host.defendDeclaration(rack, port, owner, claim.IP)
+			if bridge.writeToPort(port, current.frame); isForOwner && claim.Kind == packet.ClaimByAnnouncement {
+				bridge.host.prober.defendDeclaration(rack, port, owner, claim.IP)
 			}
 		}
 	}

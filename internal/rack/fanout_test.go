@@ -22,7 +22,7 @@ func TestBurstOfBroadcastsIsPacedAndTakesTurns(t *testing.T) {
 	f.RunFor(time.Second)
 	sendBroadcast := func(vni fabric.VNI, number int) {
 		frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: 2<<40 | 0xffff, DestinationMAC: fabric.BroadcastMAC, Payload: []byte{byte(number)}})
-		f.host.startFanOut(f.Now, f.host.racksByID[testRack], fanOut{rack: testRack, vni: vni, sentAt: f.Now, frame: frame})
+		f.host.bridge.startFanOut(f.Now, f.host.racksByID[testRack], fanOut{rack: testRack, vni: vni, sentAt: f.Now, frame: frame})
 	}
 	for number := range burstSize {
 		sendBroadcast(testVNI, number)

@@ -13,12 +13,12 @@ type floodLease struct {
 }
 
 // handleFloodLeaseRequest grants or renews the lease on a distributing link. A refusal has no reply.
-func (host *Host) handleFloodLeaseRequest(now fabric.Instant, rack *rack, source *link, requestedAt fabric.Instant) {
+func (lag *lag) handleFloodLeaseRequest(now fabric.Instant, rack *rack, source *link, requestedAt fabric.Instant) {
 	// A previous process may have granted a lease just before this one started.
-	availableAt := max(rack.floodLease.expiresAt, host.environment.Now.Add(packet.FloodLeaseDuration))
+	availableAt := max(rack.floodLease.expiresAt, lag.host.environment.Now.Add(packet.FloodLeaseDuration))
 	if !source.isDistributing || source.peer.RouterID != rack.floodLease.holder && now < availableAt {
 		return
 	}
 	rack.floodLease = floodLease{holder: source.peer.RouterID, expiresAt: now.Add(packet.FloodLeaseDuration)}
-	host.sendPacket(source, &packet.Packet{Kind: packet.KindFloodLease, Rack: rack.id, RequestedAt: requestedAt})
+	lag.host.sendPacket(source, &packet.Packet{Kind: packet.KindFloodLease, Rack: rack.id, RequestedAt: requestedAt})
 }

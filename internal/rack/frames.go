@@ -6,7 +6,15 @@ import (
 
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/internal/link/mtu"
 )
+
+// bridge carries frames between the VMs of a host and the links of their racks.
+type bridge struct {
+	host     *Host
+	oversize mtu.Reporter
+	fanOuts  fanOutQueue
+}
 
 // The errors of SendFrame, besides ErrUnknownRack and ErrUnknownVM.
 var (
@@ -53,33 +61,33 @@ func (host *Host) SendFrame(now fabric.Instant, id fabric.RackID, vni fabric.VNI
 	if rack == nil {
 		return 0, ErrUnknownRack
 	}
-	if len(frame) < packet.EthernetHeaderSize || host.isOversize(frame) {
+	if len(frame) < packet.EthernetHeaderSize || host.bridge.isOversize(frame) {
 		return 0, ErrFrameSize
 	}
 	source := rack.vms.findActive(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)})
 	if source == nil {
 		return 0, ErrUnknownVM
 	}
-	if link := host.sendFrame(now, rack, source, frame); link != nil {
+	if link := host.bridge.sendFrame(now, rack, source, frame); link != nil {
 		return link.peer.RouterID, nil
 	}
 	return 0, ErrNoLink
 }
 
 // sendFrame returns the link that it used, or nil if it dropped frame.
-func (host *Host) sendFrame(now fabric.Instant, rack *rack, source *vm, frame []byte) *link {
-	return host.sendLinkFrame(now, rack, source, frame, originRack)
+func (bridge *bridge) sendFrame(now fabric.Instant, rack *rack, source *vm, frame []byte) *link {
+	return bridge.sendLinkFrame(now, rack, source, frame, originRack)
 }
 
 // sendLinkFrame is sendFrame for a frame of any origin.
-func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, frame []byte, origin frameOrigin) *link {
+func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, frame []byte, origin frameOrigin) *link {
 	link, isSteered := rack.selectLink(now, frame)
 	if link == nil {
-		host.counters.NoLink++
+		bridge.host.counters.NoLink++
 		return nil
 	}
-	if host.counters.FramesSent++; isSteered {
-		host.counters.Steered++
+	if bridge.host.counters.FramesSent++; isSteered {
+		bridge.host.counters.Steered++
 	}
 	lastSeen := link.token.getLastSeen(now, source.seenAt)
 	lastSeen.LocationEpoch, lastSeen.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
@@ -96,49 +104,49 @@ func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, fram
 		IsDeclared: rack.hasDeclaredClaim(source, frame), LastSeen: lastSeen, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
 	}
 	if output.IsFromPort && packet.GetDestination(frame).IsMulticast() && len(rack.ports.byVNI[output.VNI]) > 1 {
-		host.dateFrame(now, rack, link, &output)
+		bridge.dateFrame(now, rack, link, &output)
 	}
 	if output.AwaitsReturn {
 		link.reviews.add(now, output.VNI, frame)
 	}
-	host.Migrator.retainCopy(now, rack, link, &output)
-	host.sendPacket(link, &output)
+	bridge.host.Migrator.retainCopy(now, rack, link, &output)
+	bridge.host.sendPacket(link, &output)
 	return link
 }
 
 // dateFrame precedes the sending of a multicast frame that other ports of rack get at once. One of their guests may migrate
 // before the switch reads it. The date displaces the stamp, so that gets a datagram of its own.
-func (host *Host) dateFrame(now fabric.Instant, rack *rack, link *link, output *packet.Packet) {
+func (bridge *bridge) dateFrame(now fabric.Instant, rack *rack, link *link, output *packet.Packet) {
 	if output.SendTime = packet.NewSendTime(rack.holdover.Read(now)); output.SendTime != 0 && output.Stamp != 0 {
-		host.sendPacket(link, &packet.Packet{Kind: packet.KindLinkProbe, Rack: rack.id, Stamp: output.Stamp, ProbeSize: len(output.Frame)})
+		bridge.host.sendPacket(link, &packet.Packet{Kind: packet.KindLinkProbe, Rack: rack.id, Stamp: output.Stamp, ProbeSize: len(output.Frame)})
 	}
 }
 
-func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input *packet.Packet) {
-	host.counters.FramesReceived++
+func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, input *packet.Packet) {
+	bridge.host.counters.FramesReceived++
 	vni, frame := input.VNI, input.Frame
 	if input.IsFromPort {
 		if isDuplicate := link.reviews.recordReturn(now, vni, frame); !isDuplicate {
-			host.deliverOnBehalf(now, rack, vni, frame)
+			bridge.host.prober.deliverOnBehalf(now, rack, vni, frame)
 		}
 		return
 	}
 	if len(rack.ports.byKey) > 0 {
-		host.yieldVirtualMAC(now, rack, vni, frame)
+		bridge.host.prober.yieldVirtualMAC(now, rack, vni, frame)
 	}
 	delivery := Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame}
 	delivery.age = packet.SendTime(input.LastSeen.SeenAt).GetAge(rack.holdover.Read(now))
 	if !packet.IsProbe(frame) {
-		host.deliverFrame(now, rack, delivery, input.CopyID)
+		bridge.deliverFrame(now, rack, delivery, input.CopyID)
 		return
 	}
 	_, delivery.IsTaken = rack.findTarget(vni, frame)
 	if packet.GetDestination(frame).IsMulticast() {
-		host.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, sentAt: now, frame: frame})
+		bridge.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, sentAt: now, frame: frame})
 	} else {
-		host.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
+		bridge.host.prober.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
 	}
-	host.receive(now, delivery)
+	bridge.host.receive(now, delivery)
 }
 
 // findTarget returns the VM that takes a unicast frame, and Delivery.IsTaken.
@@ -149,22 +157,22 @@ func (rack *rack) findTarget(vni fabric.VNI, frame []byte) (target *vm, isTaken 
 }
 
 // deliverFrame passes a frame to its VMs and to the receiver, unless it waits for a migration. id names its copy, if any.
-func (host *Host) deliverFrame(now fabric.Instant, rack *rack, delivery Delivery, id packet.CopyID) {
+func (bridge *bridge) deliverFrame(now fabric.Instant, rack *rack, delivery Delivery, id packet.CopyID) {
 	var target *vm
 	if target, delivery.IsTaken = rack.findTarget(delivery.VNI, delivery.Frame); delivery.IsTaken {
-		host.deliverLocally(now, now.Add(-delivery.age), rack, delivery.VNI, nil, target, delivery.Frame)
-	} else if host.Migrator.deferFrame(now, rack, delivery, id) {
+		bridge.deliverLocally(now, now.Add(-delivery.age), rack, delivery.VNI, nil, target, delivery.Frame)
+	} else if bridge.host.Migrator.deferFrame(now, rack, delivery, id) {
 		return
 	}
-	host.receive(now, delivery)
+	bridge.host.receive(now, delivery)
 }
 
 // deliverLocally passes frame to target, or to every VM of vni if target is nil. ingress is nil for a frame from a link.
-func (host *Host) deliverLocally(now, sentAt fabric.Instant, rack *rack, vni fabric.VNI, ingress *attachedPort, target *vm, frame []byte) {
+func (bridge *bridge) deliverLocally(now, sentAt fabric.Instant, rack *rack, vni fabric.VNI, ingress *attachedPort, target *vm, frame []byte) {
 	if target == nil {
-		host.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, ingress: ingress, sentAt: sentAt, frame: frame})
+		bridge.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, ingress: ingress, sentAt: sentAt, frame: frame})
 	} else {
-		host.writeToDestination(rack, vni, ingress, frame)
+		bridge.writeToDestination(rack, vni, ingress, frame)
 	}
 	request, isARP := packet.DecodeARP(frame)
 	if !isARP || request.Operation != packet.ARPRequest || request.IsGratuitous() {
@@ -175,11 +183,11 @@ func (host *Host) deliverLocally(now, sentAt fabric.Instant, rack *rack, vni fab
 			return
 		}
 	}
-	host.answerARP(now, rack, target, &request)
+	bridge.answerARP(now, rack, target, &request)
 }
 
 // answerARP answers request for target if that is emulated and has the IP, and reports whether it did.
-func (host *Host) answerARP(now fabric.Instant, rack *rack, target *vm, request *packet.ARP) bool {
+func (bridge *bridge) answerARP(now fabric.Instant, rack *rack, target *vm, request *packet.ARP) bool {
 	if request.TargetIP != target.ip || target.hasPort || target.activity != activityActive {
 		return false
 	}
@@ -188,9 +196,9 @@ func (host *Host) answerARP(now fabric.Instant, rack *rack, target *vm, request 
 	} else if request.IsProbe() {
 		return false
 	}
-	host.frame = packet.AppendARPReply(host.frame[:0], request, target.key.MAC)
-	if requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !host.writeToDestination(rack, target.key.VNI, nil, host.frame) {
-		host.sendFrame(now, rack, target, host.frame)
+	bridge.host.frame = packet.AppendARPReply(bridge.host.frame[:0], request, target.key.MAC)
+	if requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !bridge.writeToDestination(rack, target.key.VNI, nil, bridge.host.frame) {
+		bridge.sendFrame(now, rack, target, bridge.host.frame)
 	}
 	return true
 }

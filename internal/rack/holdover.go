@@ -7,13 +7,13 @@ import (
 )
 
 // handleHoldover stores a switch's fabric time, or if sentTime is zero, answers with the held time or zero.
-func (host *Host) handleHoldover(now fabric.Instant, rack *rack, source *link, sentTime fabric.Timestamp) {
+func (lag *lag) handleHoldover(now fabric.Instant, rack *rack, source *link, sentTime fabric.Timestamp) {
 	if sentTime != 0 {
 		rack.holdover.Add(now, sentTime)
 		return
 	}
-	held := rack.holdover.Estimate(now, fabric.Timestamp(host.readWallClock(now)))
-	host.sendPacket(source, &packet.Packet{Kind: packet.KindHoldover, Rack: rack.id, ReceivedAt: held})
+	held := rack.holdover.Estimate(now, fabric.Timestamp(lag.host.readWallClock(now)))
+	lag.host.sendPacket(source, &packet.Packet{Kind: packet.KindHoldover, Rack: rack.id, ReceivedAt: held})
 }
 
 // token is the best lower bound of a switch's monotonic clock that its path requests have given.

@@ -119,7 +119,7 @@ func (table *idleTimeTable) timestampIdleTime(now fabric.Instant, key fabric.Key
 }
 
 func (host *Host) handleIdleQuery(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
-	host.applyNotice(now, rack, source, request)
+	host.announcer.applyNotice(now, rack, source, request)
 	key := request.IdleQuery.Key
 	reply := packet.Packet{Kind: packet.KindIdleQuery, Rack: rack.id, RequestedAt: request.RequestedAt, IdleQuery: packet.IdleQuery{Key: key}}
 	_, entry := rack.vms.findHosted(key)

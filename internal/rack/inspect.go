@@ -63,7 +63,7 @@ type Status struct {
 
 // GetStatus returns the state of the host as of the last input or Advance.
 func (host *Host) GetStatus(fabric.Instant) Status {
-	status := Status{IsServing: true, IsHeld: host.isHeld, RackCount: len(host.racks), Counters: host.counters}
+	status := Status{IsServing: true, IsHeld: host.announcer.isHeld, RackCount: len(host.racks), Counters: host.counters}
 	for index := range host.racks {
 		rack := &host.racks[index]
 		status.IsServing = status.IsServing && rack.bestPreference != preferenceDown

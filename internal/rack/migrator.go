@@ -145,7 +145,7 @@ func (migrator *Migrator) finishArrival(now fabric.Instant, rack *rack, key fabr
 		if rack.vms.findActive(key) == nil {
 			migrator.dropQueuedFrame(now, queued.Delivery)
 		} else {
-			migrator.host.deliverFrame(now, rack, queued.Delivery, packet.CopyID{})
+			migrator.host.bridge.deliverFrame(now, rack, queued.Delivery, packet.CopyID{})
 		}
 	}
 	arrival.queue = nil
@@ -196,6 +196,6 @@ func (migrator *Migrator) retainCopy(now fabric.Instant, rack *rack, link *link,
 
 func (migrator *Migrator) handleNack(now fabric.Instant, rack *rack, nack *packet.Packet) {
 	if retained := migrator.copies.ReleaseCopy(nack.CopyID.Number); retained != nil && retained.Rack == rack.id && nack.Target == rack.id {
-		migrator.host.deliverFrame(now, rack, Delivery{Rack: rack.id, VNI: retained.VNI, Frame: retained.Frame}, packet.CopyID{})
+		migrator.host.bridge.deliverFrame(now, rack, Delivery{Rack: rack.id, VNI: retained.VNI, Frame: retained.Frame}, packet.CopyID{})
 	}
 }

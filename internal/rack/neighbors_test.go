@@ -40,7 +40,7 @@ func TestAnnouncementForLocalVirtualMACReachesOnlyOtherPorts(t *testing.T) {
 	master := f.attachVRRPMaster(1)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(2, false), Port: neighbor}))
 	rack := f.host.racksByID[testRack]
-	f.host.handleFrame(f.Now, rack, &rack.links[0], &packet.Packet{VNI: testVNI, IsFromPort: true, Frame: packet.AppendGratuitousARP(nil, firstVirtualMAC, 0x0a0000fe)})
+	f.host.bridge.handleFrame(f.Now, rack, &rack.links[0], &packet.Packet{VNI: testVNI, IsFromPort: true, Frame: packet.AppendGratuitousARP(nil, firstVirtualMAC, 0x0a0000fe)})
 	if isActive := f.host.HasVM(testRack, fabric.Key{VNI: testVNI, MAC: firstVirtualMAC}); !isActive || len(master.frames) != 0 || len(neighbor.frames) != 1 {
 		t.Errorf("the master got %d frames and its neighbor %d, expected 0 and 1; the virtual MAC is active: %t", len(master.frames), len(neighbor.frames), isActive)
 	}

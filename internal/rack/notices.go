@@ -15,7 +15,7 @@ import (
 const restoredLocationEpochLength = 10 * 365 * 24 * time.Hour
 
 // applyNotice compares the VM that request names with the table of the switch at source.
-func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
+func (announcer *announcer) applyNotice(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
 	index, entry := rack.vms.findHosted(request.IdleQuery.Key)
 	if entry == nil || entry.activity != activityActive {
 		if request.IdleQuery.Location == packet.LocationElsewhere {
@@ -25,18 +25,18 @@ func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, requ
 	}
 	entry.awaitsNotice = entry.awaitsNotice && request.IdleQuery.Location == packet.LocationUnstated
 	if request.IdleQuery.IsDenied {
-		host.handleAck(now, rack, source, packet.Ack{Key: entry.key, Refusal: packet.RefusedSegment})
+		announcer.handleAck(now, rack, source, packet.Ack{Key: entry.key, Refusal: packet.RefusedSegment})
 	} else if rack.vms.admissions[entry.key][source.peer.RouterID] == packet.RefusedSegment {
-		host.handleAck(now, rack, source, packet.Ack{Key: entry.key})
+		announcer.handleAck(now, rack, source, packet.Ack{Key: entry.key})
 	}
-	if request.IdleQuery.Location == packet.LocationElsewhere && !entry.isManaged && source.dateClaim(now, request) > max(host.environment.Now, entry.unverifiedAt) {
+	if request.IdleQuery.Location == packet.LocationElsewhere && !entry.isManaged && source.dateClaim(now, request) > max(announcer.host.environment.Now, entry.unverifiedAt) {
 		// The claim follows the VM's return to the fabric, so it is no move that the restart has missed. For a managed VM
 		// that may be an aborted migration, which only the version in an ack tells from a duplicate.
 		entry.recordDuplicate()
 	}
 	switch location := request.IdleQuery.Location; {
 	case location == packet.LocationElsewhere && entry.hasMovedAt(now, source.dateClaim(now, request)):
-		host.supersedeVM(now, rack, entry)
+		announcer.host.lifecycle.supersedeVM(now, rack, entry)
 	case location != packet.LocationUnstated && entry.isUnverified():
 		entry.isRestored = false
 		rack.startTimer(now, index, true)

@@ -9,8 +9,8 @@ import (
 	"bilvane.example/evpn/internal/link/mtu"
 )
 
-func (host *Host) isOversize(frame []byte) bool {
-	return len(frame) > mtu.GetMaxFrameSize(host.underlayMTU)
+func (bridge *bridge) isOversize(frame []byte) bool {
+	return len(frame) > mtu.GetMaxFrameSize(bridge.host.underlayMTU)
 }
 
 // CheckPortMTU returns an error if the TAP device with name would send frames that do not fit the underlay.
@@ -24,9 +24,9 @@ func (host *Host) CheckPortMTU(name string, portMTU int) error {
 
 // rejectOversize drops a port's frame, whose source address has been verified. The limit applies inside the
 // rack too, so that a migration does not change the path MTU.
-func (host *Host) rejectOversize(now fabric.Instant, port *attachedPort, frame []byte) {
-	host.counters.countPortDrop(port, portpolicy.FrameSize)
-	if reply := host.oversize.ReportWithinLimits(now, host.environment.Logger, host.underlayMTU, port.key.VNI, frame, &port.oversize); len(reply) > 0 {
-		host.writeToPort(port, reply)
+func (bridge *bridge) rejectOversize(now fabric.Instant, port *attachedPort, frame []byte) {
+	bridge.host.counters.countPortDrop(port, portpolicy.FrameSize)
+	if reply := bridge.oversize.ReportWithinLimits(now, bridge.host.environment.Logger, bridge.host.underlayMTU, port.key.VNI, frame, &port.oversize); len(reply) > 0 {
+		bridge.writeToPort(port, reply)
 	}
 }

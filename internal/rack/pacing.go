@@ -25,14 +25,14 @@ type pacer struct {
 }
 
 // updateStepBudget returns the budget of the bulk step at now.
-func (host *Host) updateStepBudget(now fabric.Instant) int {
-	p := &host.pacer
+func (announcer *announcer) updateStepBudget(now fabric.Instant) int {
+	p := &announcer.pacer
 	switch elapsed := now.Sub(p.updatedAt); {
 	case elapsed < pacingInterval:
 		return p.budget
 	case p.updatedAt == 0 || elapsed > learningTime:
 		p.budget = firstStepBudget
-	case host.isCongested(now) || host.hasBacklog():
+	case announcer.isCongested(now) || announcer.hasBacklog():
 		p.budget = max(minStepBudget, p.budget/2)
 	default:
 		p.budget = min(maxStepBudget, p.budget+stepBudgetIncrease)
@@ -42,22 +42,22 @@ func (host *Host) updateStepBudget(now fabric.Instant) int {
 }
 
 // hasBacklog reports whether changes wait for the fabric. They go before announcements that only repeat.
-func (host *Host) hasBacklog() bool {
-	for index := range host.racks {
-		if rack := &host.racks[index]; rack.window.waiting.Count() > 0 && rack.bestPreference.hasReflector() {
+func (announcer *announcer) hasBacklog() bool {
+	for index := range announcer.host.racks {
+		if rack := &announcer.host.racks[index]; rack.window.waiting.Count() > 0 && rack.bestPreference.hasReflector() {
 			return true
 		}
 	}
 	return false
 }
 
-func (host *Host) isCongested(now fabric.Instant) bool {
+func (announcer *announcer) isCongested(now fabric.Instant) bool {
 	linkCount, overdueCount := 0, 0
-	for rackIndex := range host.racks {
-		for index := range host.racks[rackIndex].links {
-			link := &host.racks[rackIndex].links[index]
+	for rackIndex := range announcer.host.racks {
+		for index := range announcer.host.racks[rackIndex].links {
+			link := &announcer.host.racks[rackIndex].links[index]
 			linkCount++
-			if idleTime := now.Sub(link.heardAt); link.hasCarrier && idleTime > host.bfdInterval*3/2 && idleTime < learningTime {
+			if idleTime := now.Sub(link.heardAt); link.hasCarrier && idleTime > announcer.host.lag.bfdInterval*3/2 && idleTime < learningTime {
 				overdueCount++
 			}
 		}

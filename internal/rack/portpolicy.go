@@ -89,11 +89,11 @@ func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arr
 	port.probeTargets = slices.DeleteFunc(port.probeTargets, func(target packet.ProbeTarget) bool { return isRemoved(target.MAC) })
 	previous := port.listedMACs
 	if port.setSettings(settings); entry.activity == activityActive && slices.ContainsFunc(settings.MACs, func(mac fabric.MAC) bool { return !slices.Contains(previous, mac) }) {
-		host.announceVirtualMACs(now, rack, port)
+		host.prober.announceVirtualMACs(now, rack, port)
 	}
 	// announceVirtualMACs may have moved the entries.
 	if entry = &rack.vms.entries[index]; entry.isAccepted {
-		host.claimDeclaredIPs(now, rack, entry)
+		host.prober.claimDeclaredIPs(now, rack, entry)
 	}
 	return nil
 }

@@ -103,15 +103,15 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		return
 	}
 	sourcePort := rack.claimPortMAC(now, port, packet.GetSource(frame))
-	source := host.admitPortFrame(now, sentAfter, rack, sourcePort, frame)
+	source := host.lifecycle.admitPortFrame(now, sentAfter, rack, sourcePort, frame)
 	if source == nil {
 		return
 	}
-	if host.recordDeclaredAnswer(now, rack, sourcePort, source, frame); host.answerProbes(now, rack, sourcePort, source, frame) {
+	if host.prober.recordDeclaredAnswer(now, rack, sourcePort, source, frame); host.prober.answerProbes(now, rack, sourcePort, source, frame) {
 		return
 	}
-	if host.isOversize(frame) {
-		host.rejectOversize(now, port, frame)
+	if host.bridge.isOversize(frame) {
+		host.bridge.rejectOversize(now, port, frame)
 		return
 	}
 	destination := packet.GetDestination(frame)
@@ -119,44 +119,44 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	// A port whose guest has sent nothing may be attached ahead of a migration.
 	isForLink := target == nil || target.hasPort && target.seenAt == 0 && !rack.migrations.isAnnounced(now, target.key)
 	if (destination.IsMulticast() || !isForLink && target.hasPort) && rack.needsReview(source, frame) {
-		host.sendLinkFrame(now, rack, source, frame, originPortUnreviewed)
+		host.bridge.sendLinkFrame(now, rack, source, frame, originPortUnreviewed)
 		return
 	}
 	if isForLink {
-		host.sendLinkFrame(now, rack, source, frame, originPort)
+		host.bridge.sendLinkFrame(now, rack, source, frame, originPort)
 	}
 	if target != nil || destination.IsMulticast() {
-		host.deliverLocally(now, now, rack, key.VNI, port, target, frame)
+		host.bridge.deliverLocally(now, now, rack, key.VNI, port, target, frame)
 	}
 	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
-		host.suggestVirtualMAC(now, rack, port, mac)
+		host.prober.suggestVirtualMAC(now, rack, port, mac)
 	}
 }
 
 // writeToDestination passes a unicast frame to the port of its destination, and reports whether there is one.
 // ingress is nil unless a port has sent frame.
-func (host *Host) writeToDestination(rack *rack, vni fabric.VNI, ingress *attachedPort, frame []byte) (hasPort bool) {
+func (bridge *bridge) writeToDestination(rack *rack, vni fabric.VNI, ingress *attachedPort, frame []byte) (hasPort bool) {
 	destination := fabric.Key{VNI: vni, MAC: packet.GetDestination(frame)}
 	port := rack.ports.byKey[destination]
 	if port == nil {
 		return false
 	}
 	if port != ingress || port.key == destination {
-		host.writeToPort(port, frame)
+		bridge.writeToPort(port, frame)
 	}
 	for _, candidate := range rack.listCandidatePorts(port, destination) {
 		if candidate != ingress {
-			host.writeToPort(candidate, frame)
+			bridge.writeToPort(candidate, frame)
 		}
 	}
 	return true
 }
 
-func (host *Host) writeToPort(port *attachedPort, frame []byte) {
+func (bridge *bridge) writeToPort(port *attachedPort, frame []byte) {
 	if port.backup != nil && port.backup.device != nil && packet.GetDestination(frame) == port.key.MAC {
 		port = port.backup
 	}
-	if host.fanOuts.writeCount++; port.device == nil || port.device.WriteFrame(frame) != nil {
-		host.counters.PortWrite++
+	if bridge.fanOuts.writeCount++; port.device == nil || port.device.WriteFrame(frame) != nil {
+		bridge.host.counters.PortWrite++
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"bilvane.example/evpn/internal/core/fabric"
 )
 
+// prober finds out which IPs and MACs the guests of a host have, and answers the switches' probes for them.
+type prober struct{ host *Host }
+
 // A real guest gets a switch's ARP probe in the form of packet.AppendSelfProbe, which changes nothing in it and
 // passes its reverse-path filter. The answer to that does not name the probe, so the rack remembers them.
 // Any other frame answers too, for the MAC alone, so a guest need not have an IP address or answer ARP.
@@ -63,7 +66,7 @@ func isProbeReply(frame []byte) bool {
 
 // handleProbe serves a unicast frame from a probe MAC, which has arrived on ingress. isSuperseded means that the
 // switch has the destination in another rack.
-func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni fabric.VNI, frame []byte, isSuperseded bool) {
+func (prober *prober) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni fabric.VNI, frame []byte, isSuperseded bool) {
 	request, isARP := packet.DecodeARP(frame)
 	destination := packet.GetDestination(frame)
 	_, target := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: destination})
@@ -72,8 +75,8 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	}
 	if isARP && request.TargetMAC == 0 && target.isManaged && target.activity == activityActive {
 		// The guest does not know the sequence number, so its own reply confirms only its IP.
-		host.counters.ProbesAnswered++
-		host.queueAnnouncement(now, rack, ingress, target)
+		prober.host.counters.ProbesAnswered++
+		prober.host.announcer.queueAnnouncement(now, rack, ingress, target)
 		return
 	}
 	port := rack.ports.byKey[target.key]
@@ -86,13 +89,13 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 		if request.TargetIP == 0 {
 			request.TargetIP = target.ip
 		}
-		if isARP && host.answerARP(now, rack, target, &request) {
-			host.counters.ProbesAnswered++
+		if isARP && prober.host.bridge.answerARP(now, rack, target, &request) {
+			prober.host.counters.ProbesAnswered++
 		}
 		return
 	}
 	if isSuperseded && !target.isManaged && target.isAccepted {
-		host.supersedeVM(now, rack, target)
+		prober.host.lifecycle.supersedeVM(now, rack, target)
 	}
 	if nd, isND := packet.DecodeND(frame); target.announcement != 0 && isND {
 		port.neighborCache.recordProbedIP(destination, nd.TargetIP)
@@ -100,41 +103,41 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 		port.neighborCache.recordProbedIP(destination, request.TargetIP.ToIP())
 	}
 	if isARP {
-		host.probeGuest(now, rack, port, target, &request)
+		prober.probeGuest(now, rack, port, target, &request)
 		for _, candidate := range rack.listCandidatePorts(port, target.key) {
-			host.writeProbe(now, candidate, destination, &request)
+			prober.writeProbe(now, candidate, destination, &request)
 		}
 	} else {
-		host.writeToDestination(rack, vni, nil, frame)
+		prober.host.bridge.writeToDestination(rack, vni, nil, frame)
 	}
 }
 
 // searchIP passes a broadcast ARP probe to each VM of vni. The up to 512 virtual MACs of a port share one broadcast
 // in the original form, which is the only one that a macvlan or BSD answers.
-func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, request *packet.ARP) {
+func (prober *prober) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, request *packet.ARP) {
 	for _, port := range rack.ports.byVNI[vni] {
 		isActive := func(mac fabric.MAC) bool { return rack.vms.findActive(fabric.Key{VNI: vni, MAC: mac}) != nil }
 		for _, mac := range port.allowedMACs {
 			if key := (fabric.Key{VNI: vni, MAC: mac}); key != port.key && rack.ports.byKey[key] == port && isActive(mac) {
-				host.writeProbe(now, port, mac, request)
+				prober.writeProbe(now, port, mac, request)
 			}
 		}
 		// It is the last, so that the others do not evict it from the open probes.
 		if isActive(port.key.MAC) {
-			host.writeProbe(now, port, port.key.MAC, request)
+			prober.writeProbe(now, port, port.key.MAC, request)
 		}
 		if slices.ContainsFunc(port.virtualMACs, func(mac fabric.MAC) bool { return packet.IsVRRPMAC(mac) && isActive(mac) }) {
-			host.frame = packet.AppendARPRequest(host.frame[:0], request.SenderMAC, request.SenderIP, request.TargetIP)
-			host.writeToPort(port, host.frame)
+			prober.host.frame = packet.AppendARPRequest(prober.host.frame[:0], request.SenderMAC, request.SenderIP, request.TargetIP)
+			prober.host.bridge.writeToPort(port, prober.host.frame)
 		}
 	}
-	if target := rack.vms.findEmulated(vni, request.TargetIP); target != nil && host.answerARP(now, rack, target, request) {
-		host.counters.ProbesAnswered++
+	if target := rack.vms.findEmulated(vni, request.TargetIP); target != nil && prober.host.bridge.answerARP(now, rack, target, request) {
+		prober.host.counters.ProbesAnswered++
 	}
 }
 
 // recordGuestIP follows a frame in which owner, the VM of port, claims ip. That is zero for IPv6.
-func (host *Host) recordGuestIP(now fabric.Instant, rack *rack, port *attachedPort, owner *vm, ip fabric.IPv4) {
+func (prober *prober) recordGuestIP(now fabric.Instant, rack *rack, port *attachedPort, owner *vm, ip fabric.IPv4) {
 	if ip == 0 || owner.isManaged || slices.Contains(port.guestIPs, ip) {
 		return
 	}
@@ -146,11 +149,11 @@ func (host *Host) recordGuestIP(now fabric.Instant, rack *rack, port *attachedPo
 		port.guestIPs = slices.Delete(port.guestIPs, 1, 2)
 	}
 	port.guestIPs, port.guestIPChangedAt = append(port.guestIPs, ip), now
-	host.observeChange(rack.id, port.key)
+	prober.host.observeChange(rack.id, port.key)
 }
 
 // recordFurtherIP follows a frame in which mac, a further MAC of port, claims ip. A VRRP master is never silent.
-func (host *Host) recordFurtherIP(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC, ip fabric.IP) {
+func (prober *prober) recordFurtherIP(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC, ip fabric.IP) {
 	if !ip.IsUnicast() || ip.ToIPv4() == 0 || packet.IsVRRPMAC(mac) {
 		return
 	}
@@ -161,16 +164,16 @@ func (host *Host) recordFurtherIP(now fabric.Instant, rack *rack, port *attached
 		port.furtherIPs = map[fabric.MAC]fabric.IPv4{}
 	}
 	port.furtherIPs[mac], port.guestIPChangedAt = ip.ToIPv4(), now
-	host.observeChange(rack.id, port.key)
+	prober.host.observeChange(rack.id, port.key)
 }
 
 // probeGuest completes a request without an IP. A switch has none once the IP or the whole address has timed out.
-func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort, target *vm, request *packet.ARP) {
+func (prober *prober) probeGuest(now fabric.Instant, rack *rack, port *attachedPort, target *vm, request *packet.ARP) {
 	if request.TargetIP = cmp.Or(request.TargetIP, target.ip, port.furtherIPs[target.key.MAC]); request.TargetIP == 0 && target.key == port.key {
 		// The guest may have removed any of them. The last is left in request.
 		for _, ip := range port.guestIPs {
 			if request.TargetIP != 0 {
-				host.writeProbe(now, port, target.key.MAC, request)
+				prober.writeProbe(now, port, target.key.MAC, request)
 			}
 			request.TargetIP = ip
 		}
@@ -179,17 +182,17 @@ func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort,
 		rack.vms.idleTimes.recordProbe(now, target.key)
 	}
 	if isRetry := target.unansweredProbeCount > 0; request.TargetMAC == 0 && (request.TargetIP == 0 || isRetry) {
-		host.writeTargetProbes(port, port.listProbeTargets(target.key.MAC), isRetry)
+		prober.writeTargetProbes(port, port.listProbeTargets(target.key.MAC), isRetry)
 	}
 	target.unansweredProbeCount = min(target.unansweredProbeCount+1, maxUnansweredProbes)
-	if host.writeProbe(now, port, target.key.MAC, request); target.seenAt >= now && target.activity == activityActive {
-		host.answerProbes(now, rack, port, target, nil)
+	if prober.writeProbe(now, port, target.key.MAC, request); target.seenAt >= now && target.activity == activityActive {
+		prober.answerProbes(now, rack, port, target, nil)
 	}
 }
 
 // probeOwner makes the guest of a superseded VM send a frame, if it is still here and has a known IP.
-func (host *Host) probeOwner(now fabric.Instant, port *attachedPort, owner *vm) {
-	host.writeTargetProbes(port, port.listProbeTargets(owner.key.MAC), true)
+func (prober *prober) probeOwner(now fabric.Instant, port *attachedPort, owner *vm) {
+	prober.writeTargetProbes(port, port.listProbeTargets(owner.key.MAC), true)
 	ip := port.lastIP
 	if owner.ip != 0 && ip.ToIPv4() == 0 {
 		ip = owner.ip.ToIP()
@@ -197,37 +200,37 @@ func (host *Host) probeOwner(now fabric.Instant, port *attachedPort, owner *vm) 
 	if !ip.IsUnicast() {
 		return
 	}
-	host.frame = packet.AppendIPProbe(host.frame[:0], packet.Probe{}, owner.key.MAC, ip)
-	if request, isARP := packet.DecodeARP(host.frame); isARP {
+	prober.host.frame = packet.AppendIPProbe(prober.host.frame[:0], packet.Probe{}, owner.key.MAC, ip)
+	if request, isARP := packet.DecodeARP(prober.host.frame); isARP {
 		// There is no retry that could use the other form.
-		host.writeToPort(port, host.frame)
-		host.writeProbe(now, port, owner.key.MAC, &request)
+		prober.host.bridge.writeToPort(port, prober.host.frame)
+		prober.writeProbe(now, port, owner.key.MAC, &request)
 	} else {
-		host.writeToPort(port, host.frame)
+		prober.host.bridge.writeToPort(port, prober.host.frame)
 	}
 }
 
 // writeProbe adds the original form of request if the guest has left an earlier probe for that IP unanswered.
-func (host *Host) writeProbe(now fabric.Instant, port *attachedPort, target fabric.MAC, request *packet.ARP) {
+func (prober *prober) writeProbe(now fabric.Instant, port *attachedPort, target fabric.MAC, request *packet.ARP) {
 	neighborCache := &port.neighborCache
 	isRetry := slices.ContainsFunc(neighborCache.open, func(probe openProbe) bool { return probe.isFor(target, request.TargetIP) })
 	port.addProbe(openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
 	if request.TargetIP != 0 {
-		host.writeARPProbes(port, target, packet.VLANTags{}, request, isRetry || neighborCache.ignoresSelfProbes)
+		prober.writeARPProbes(port, target, packet.VLANTags{}, request, isRetry || neighborCache.ignoresSelfProbes)
 	}
 }
 
 // writeARPProbes writes the self probe, and with includesOriginal the other forms. A macvlan's answer to the first stays in the
 // guest, and its reverse-path filter may drop the original form, so a further MAC also gets packet.AppendAddressProbe.
-func (host *Host) writeARPProbes(port *attachedPort, target fabric.MAC, tags packet.VLANTags, request *packet.ARP, includesOriginal bool) {
-	host.frame = packet.AppendSelfProbe(host.frame[:0], request, target)
-	if host.writeTaggedFrame(port, tags); !includesOriginal {
+func (prober *prober) writeARPProbes(port *attachedPort, target fabric.MAC, tags packet.VLANTags, request *packet.ARP, includesOriginal bool) {
+	prober.host.frame = packet.AppendSelfProbe(prober.host.frame[:0], request, target)
+	if prober.writeTaggedFrame(port, tags); !includesOriginal {
 		return
 	}
-	host.frame = packet.AppendUnicastARP(host.frame[:0], request, target)
-	if host.writeTaggedFrame(port, tags); target != port.key.MAC {
-		host.frame = packet.AppendAddressProbe(host.frame[:0], request, target)
-		host.writeTaggedFrame(port, tags)
+	prober.host.frame = packet.AppendUnicastARP(prober.host.frame[:0], request, target)
+	if prober.writeTaggedFrame(port, tags); target != port.key.MAC {
+		prober.host.frame = packet.AppendAddressProbe(prober.host.frame[:0], request, target)
+		prober.writeTaggedFrame(port, tags)
 	}
 }
 
@@ -257,15 +260,15 @@ func (entry *vm) getRecentIP(now fabric.Instant) fabric.IPv4 {
 }
 
 // verifySenderIP follows an acceptance. If senderIP is not recent the route may lack it, so the rack announces it if the guest answers.
-func (host *Host) verifySenderIP(now fabric.Instant, rack *rack, entry *vm) {
+func (prober *prober) verifySenderIP(now fabric.Instant, rack *rack, entry *vm) {
 	if entry.senderIP == entry.getRecentIP(now) {
 		return
 	}
 	port := rack.ports.byKey[entry.key]
-	host.frame = packet.AppendProbe(host.frame[:0], packet.Probe{}, entry.key.MAC, entry.senderIP)
-	request, _ := packet.DecodeARP(host.frame)
+	prober.host.frame = packet.AppendProbe(prober.host.frame[:0], packet.Probe{}, entry.key.MAC, entry.senderIP)
+	request, _ := packet.DecodeARP(prober.host.frame)
 	port.addProbe(openProbe{request: request, target: entry.key.MAC, sentAt: now, isFromRack: true})
-	host.writeARPProbes(port, entry.key.MAC, packet.VLANTags{}, &request, port.neighborCache.ignoresSelfProbes)
+	prober.writeARPProbes(port, entry.key.MAC, packet.VLANTags{}, &request, port.neighborCache.ignoresSelfProbes)
 }
 
 func (probe *openProbe) isFor(target fabric.MAC, ip fabric.IPv4) bool {
@@ -273,7 +276,7 @@ func (probe *openProbe) isFor(target fabric.MAC, ip fabric.IPv4) bool {
 }
 
 // answerProbes sends the replies that frame, from source, stands for. It reports whether frame has no other use.
-func (host *Host) answerProbes(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) (isConsumed bool) {
+func (prober *prober) answerProbes(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) (isConsumed bool) {
 	neighborCache := &port.neighborCache
 	if len(neighborCache.open) == 0 {
 		return frame != nil && packet.GetDestination(frame) == source.key.MAC
@@ -289,25 +292,25 @@ func (host *Host) answerProbes(now fabric.Instant, rack *rack, port *attachedPor
 		if probe.isFromRack {
 			isIPVerified = true
 		} else {
-			host.sendProbeReply(now, rack, source, probe.request)
+			prober.sendProbeReply(now, rack, source, probe.request)
 		}
 		return true
 	})
 	if isIPVerified {
-		host.sendRARP(now, rack, source, reply.SenderIP)
+		prober.host.announcer.sendRARP(now, rack, source, reply.SenderIP)
 	}
 	for index := range neighborCache.open {
 		if probe := &neighborCache.open[index]; probe.awaitsFrame && probe.target == source.key.MAC {
 			request := probe.request
 			probe.awaitsFrame, request.TargetIP = false, source.getRecentIP(now)
-			host.sendProbeReply(now, rack, source, request)
+			prober.sendProbeReply(now, rack, source, request)
 		}
 	}
 	return isConsumed || frame != nil && packet.GetDestination(frame) == source.key.MAC
 }
 
-func (host *Host) sendProbeReply(now fabric.Instant, rack *rack, source *vm, request packet.ARP) {
-	host.counters.ProbesAnswered++
-	host.frame = packet.AppendARPReply(host.frame[:0], &request, source.key.MAC)
-	host.sendFrame(now, rack, source, host.frame)
+func (prober *prober) sendProbeReply(now fabric.Instant, rack *rack, source *vm, request packet.ARP) {
+	prober.host.counters.ProbesAnswered++
+	prober.host.frame = packet.AppendARPReply(prober.host.frame[:0], &request, source.key.MAC)
+	prober.host.bridge.sendFrame(now, rack, source, prober.host.frame)
 }

@@ -35,7 +35,7 @@ func (host *Host) Reconfigure(now fabric.Instant, settings config.RackHost) erro
 			host.replaceLinks(now, removed, nil)
 		}
 	}
-	host.linksDueAt, host.nextBulkRack, host.underlayMTU = 0, 0, settings.UnderlayMTU
+	host.lag.linksDueAt, host.announcer.nextBulkRack, host.underlayMTU = 0, 0, settings.UnderlayMTU
 	return nil
 }
 
@@ -53,8 +53,8 @@ func (host *Host) replaceLinks(now fabric.Instant, rack *rack, switches []config
 		if link := &rack.links[index]; !slices.Contains(switches, link.peer) {
 			// AdminDown makes the switch withdraw the attachment without waiting for a detection.
 			link.session.SetAdminDown(true)
-			host.sendBFD(now, link)
-			host.applyTransition(now, rack, link, bfd.Disabled)
+			host.lag.sendBFD(now, link)
+			host.lag.applyTransition(now, rack, link, bfd.Disabled)
 		}
 	}
 	rack.links = slices.DeleteFunc(rack.links, func(current link) bool { return !slices.Contains(switches, current.peer) })
@@ -66,7 +66,7 @@ func (host *Host) replaceLinks(now fabric.Instant, rack *rack, switches []config
 		for slices.ContainsFunc(rack.links, func(current link) bool { return current.number == number }) {
 			number++
 		}
-		session := bfd.NewSession(bfd.MakeRackDiscriminator(rack.id, number), host.bfdInterval)
+		session := bfd.NewSession(bfd.MakeRackDiscriminator(rack.id, number), host.lag.bfdInterval)
 		rack.links = append(rack.links, link{peer: peer, number: number, session: session, hasCarrier: true, lastArrivalOrder: rack.vms.arrivalCount})
 	}
 }

@@ -14,7 +14,7 @@ import (
 const maxProbeTargets = maxGuestIPs + MaxAllowedMACs
 
 // recordProbeTarget follows a frame of source, a VM of port. A VRRP master is never silent.
-func (host *Host) recordProbeTarget(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) {
+func (prober *prober) recordProbeTarget(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) {
 	target, isFound := packet.DecodeProbeTarget(frame)
 	if !isFound || packet.HasARPType(frame) || source.key != port.key && packet.IsVRRPMAC(target.MAC) || slices.Contains(port.probeTargets, target) {
 		return
@@ -35,7 +35,7 @@ func (host *Host) recordProbeTarget(now fabric.Instant, rack *rack, port *attach
 		return
 	}
 	if port.probeTargets, port.probeTargetChangedAt = append(port.probeTargets, target), now; !source.isManaged {
-		host.observeChange(rack.id, port.key)
+		prober.host.observeChange(rack.id, port.key)
 	}
 }
 
@@ -56,21 +56,21 @@ func (port *attachedPort) listProbeTargets(mac fabric.MAC) (targets []packet.Pro
 }
 
 // writeTargetProbes probes each of targets on port. includesOriginal is that of writeARPProbes.
-func (host *Host) writeTargetProbes(port *attachedPort, targets []packet.ProbeTarget, includesOriginal bool) {
+func (prober *prober) writeTargetProbes(port *attachedPort, targets []packet.ProbeTarget, includesOriginal bool) {
 	for _, target := range targets {
-		host.frame = packet.AppendIPProbe(host.frame[:0], packet.Probe{}, target.MAC, target.IP)
-		if request, isARP := packet.DecodeARP(host.frame); isARP {
-			host.writeARPProbes(port, target.MAC, target.Tags, &request, includesOriginal)
+		prober.host.frame = packet.AppendIPProbe(prober.host.frame[:0], packet.Probe{}, target.MAC, target.IP)
+		if request, isARP := packet.DecodeARP(prober.host.frame); isARP {
+			prober.writeARPProbes(port, target.MAC, target.Tags, &request, includesOriginal)
 		} else {
-			host.writeTaggedFrame(port, target.Tags)
+			prober.writeTaggedFrame(port, target.Tags)
 		}
 	}
 }
 
 // writeTaggedFrame adds tags to host.frame, and writes that to port.
-func (host *Host) writeTaggedFrame(port *attachedPort, tags packet.VLANTags) {
-	host.frame = packet.InsertVLANTags(host.frame, tags)
-	host.writeToPort(port, host.frame)
+func (prober *prober) writeTaggedFrame(port *attachedPort, tags packet.VLANTags) {
+	prober.host.frame = packet.InsertVLANTags(prober.host.frame, tags)
+	prober.host.bridge.writeToPort(port, prober.host.frame)
 }
 
 // hasValidProbeTargets reports whether arrival.ProbeTargets has at most maxProbeTargets unicast IPs of its own MACs.

@@ -25,14 +25,14 @@ func (rack *rack) scheduleUnseenProbe(now fabric.Instant, index slot) {
 }
 
 // probeUnseenGuest sends one round of probes to the VM at index, and schedules the next unless it has no known IP.
-func (host *Host) probeUnseenGuest(now fabric.Instant, rack *rack, index slot) {
-	if host.probeKnownIPs(rack, &rack.vms.entries[index]) {
+func (prober *prober) probeUnseenGuest(now fabric.Instant, rack *rack, index slot) {
+	if prober.probeKnownIPs(rack, &rack.vms.entries[index]) {
 		rack.scheduleUnseenProbe(now, index)
 	}
 }
 
 // probeKnownIPs sends every form of probe to each known IP of entry, a VM of a port, and reports whether it has one.
-func (host *Host) probeKnownIPs(rack *rack, entry *vm) (hasIP bool) {
+func (prober *prober) probeKnownIPs(rack *rack, entry *vm) (hasIP bool) {
 	port := rack.ports.byKey[entry.key]
 	targets := port.listProbeTargets(entry.key.MAC)
 	for _, ip := range port.listKnownIPs(entry) {
@@ -41,7 +41,7 @@ func (host *Host) probeKnownIPs(rack *rack, entry *vm) (hasIP bool) {
 		}
 	}
 	for _, receiver := range append(rack.listCandidatePorts(port, entry.key), port) {
-		host.writeTargetProbes(receiver, targets, true)
+		prober.writeTargetProbes(receiver, targets, true)
 	}
 	return len(targets) > 0
 }

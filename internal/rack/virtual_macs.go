@@ -59,7 +59,7 @@ func (rack *rack) findBackupPort(key fabric.Key) *attachedPort {
 }
 
 // claimVirtualMAC moves mac to port, and returns its VM. That is nil if mac is another VM's own address, or port may not use it.
-func (host *Host) claimVirtualMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) (slot, *vm) {
+func (prober *prober) claimVirtualMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) (slot, *vm) {
 	key := fabric.Key{VNI: port.key.VNI, MAC: mac}
 	if previous := rack.ports.byKey[key]; previous != port {
 		switch _, isTaken := rack.vms.byKey[key]; {
@@ -68,14 +68,14 @@ func (host *Host) claimVirtualMAC(now fabric.Instant, rack *rack, port *attached
 		case previous != nil && previous.key != key:
 			// The MAC stays in the rack, so the switches need no new route.
 			rack.removePort(key)
-			host.observeChange(rack.id, previous.key)
+			prober.host.observeChange(rack.id, previous.key)
 		case isTaken:
 			return 0, nil
 		default:
 			rack.vms.insert(vm{key: key, presentAt: now, state: vmHosted, hasPort: true})
 		}
 		rack.ports.byKey[key], port.virtualMACs = port, append(port.virtualMACs, mac)
-		host.observeChange(rack.id, port.key)
+		prober.host.observeChange(rack.id, port.key)
 	}
 	return rack.vms.findHosted(key)
 }
@@ -93,18 +93,18 @@ func (rack *rack) releaseVirtualMAC(key fabric.Key) {
 
 // suggestVirtualMAC announces a MAC that port probably has, but has not sent from. The announcement has no
 // date, so the switches learn the MAC only if the guest answers their probe.
-func (host *Host) suggestVirtualMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) {
+func (prober *prober) suggestVirtualMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) {
 	key := fabric.Key{VNI: port.key.VNI, MAC: mac}
 	if current := rack.vms.findActive(key); current != nil && rack.ports.byKey[key] == port {
 		return
 	}
-	if index, entry := host.claimVirtualMAC(now, rack, port, mac); entry != nil {
+	if index, entry := prober.claimVirtualMAC(now, rack, port, mac); entry != nil {
 		rack.announceUnseen(now, index)
 	}
 }
 
 // yieldVirtualMAC deactivates a virtual MAC that frame, from a link, shows in use in another rack.
-func (host *Host) yieldVirtualMAC(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
+func (prober *prober) yieldVirtualMAC(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
 	key := fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}
 	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
 		key.MAC = mac
@@ -116,9 +116,9 @@ func (host *Host) yieldVirtualMAC(now fabric.Instant, rack *rack, vni fabric.VNI
 	if entry == nil {
 		return
 	}
-	if host.supersedeVM(now, rack, entry); entry.seenAt != 0 && now.Sub(entry.presentAt) < learningTime && !packet.IsVRRPMAC(key.MAC) {
+	if prober.host.lifecycle.supersedeVM(now, rack, entry); entry.seenAt != 0 && now.Sub(entry.presentAt) < learningTime && !packet.IsVRRPMAC(key.MAC) {
 		// The former owner may have sent frame before this location epoch. The address then moves here, and no switch probes it.
-		host.probeKnownIPs(rack, entry)
+		prober.probeKnownIPs(rack, entry)
 	}
 }
 
@@ -139,16 +139,16 @@ func (rack *rack) hasLiveVirtualMAC(port *attachedPort) bool {
 }
 
 // announceVirtualMACs suggests each MAC that may have arrived with the guest of port.
-func (host *Host) announceVirtualMACs(now fabric.Instant, rack *rack, port *attachedPort) {
+func (prober *prober) announceVirtualMACs(now fabric.Instant, rack *rack, port *attachedPort) {
 	if port.lentVM != nil {
 		return
 	}
-	host.releaseForbiddenMACs(rack, port)
+	prober.host.releaseForbiddenMACs(rack, port)
 	for _, mac := range port.allowedMACs {
 		key := fabric.Key{VNI: port.key.VNI, MAC: mac}
 		switch index, isKnown := rack.vms.byKey[key]; {
 		case !isKnown:
-			host.claimVirtualMAC(now, rack, port, mac)
+			prober.claimVirtualMAC(now, rack, port, mac)
 		case !rack.isVirtual(key) || rack.ports.byKey[key] == port || !rack.mayUseMAC(port, mac):
 		case rack.vms.entries[index].seenAt == 0 || rack.vms.entries[index].activity != activityActive:
 			// Within the rack, a MAC moves only by a frame from it. The probes reach this port too.

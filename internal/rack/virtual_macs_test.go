@@ -85,7 +85,7 @@ func TestOwnMACFailsOverToPortThatListsIt(t *testing.T) {
 
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: backup, MACs: []fabric.MAC{primary.MAC}, Port: &ports[1]}))
 	hosting := f.host.racksByID[testRack]
-	f.host.supersedeVM(f.Now, hosting, hosting.vms.findActive(getKey(primary)))
+	f.host.lifecycle.supersedeVM(f.Now, hosting, hosting.vms.findActive(getKey(primary)))
 	f.sendFromPort(backup, newDataFrame(primary.MAC))
 	expectDelivery("failover of a superseded port", [3]int{0, 1, 0})
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(primary)))
@@ -190,7 +190,7 @@ func TestSupersededPortGetsBroadcastsForItsFurtherMAC(t *testing.T) {
 	f, port := newServiceFixture(t)
 	hosting := f.host.racksByID[testRack]
 	for _, mac := range []fabric.MAC{makeVM(1, false).MAC, serviceMAC} {
-		f.host.supersedeVM(f.Now, hosting, hosting.vms.findActive(fabric.Key{VNI: testVNI, MAC: mac}))
+		f.host.lifecycle.supersedeVM(f.Now, hosting, hosting.vms.findActive(fabric.Key{VNI: testVNI, MAC: mac}))
 		if f.deliverFrame(0, testVNI, packet.AppendRARP(nil, makeVM(2, false).MAC)); len(port.frames) != 1 {
 			t.Errorf("the port has %d frames after %v was superseded, expected only the first broadcast", len(port.frames), mac)
 		}
