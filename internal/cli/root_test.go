@@ -40,7 +40,8 @@ func expectValidCommandLine(t *testing.T, origin, line string) {
 
 func TestDocumentedCommandsAndLinksExist(t *testing.T) {
 	paths, _ := filepath.Glob("../../docs/*.md")
-	for _, path := range append(paths, "../../README.md") {
+	protocolPaths, _ := filepath.Glob("../../docs/protocol/*.md")
+	for _, path := range slices.Concat(paths, protocolPaths, []string{"../../README.md"}) {
 		page, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)

@@ -84,7 +84,7 @@ func checkOutcome(t *testing.T, failures map[string]expectedFailure, path string
 	case hasFailed:
 		t.Logf("expected failure of %s:\n%s", path, output)
 	case isListed && !failure.isIntermittent:
-		t.Errorf("%s passes: remove it from EXPECTED_FAILURES.tsv, and from the known issues in README.md", path)
+		t.Errorf("%s passes: remove it from EXPECTED_FAILURES.tsv, and from docs/known-issues.md", path)
 	}
 }
 
