@@ -8,8 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -83,7 +82,7 @@ func (d *deployment) waitForAttachments(expected string) {
 				return true
 			}
 			var links []string
-			for _, rack := range decodeOutput[[]operator.Answer[[]node.EthernetSegmentInfo]](d.workspace, "show es"+formatAdminFlag(name))[0].Result {
+			for _, rack := range decodeOutput[[]operator.Answer[[]api.EthernetSegmentInfo]](d.workspace, "show es"+formatAdminFlag(name))[0].Result {
 				for _, member := range rack.Members {
 					links = append(links, fmt.Sprint(rack.Rack, "-", uint8(member.Switch), ":", member.State))
 				}
@@ -115,12 +114,12 @@ func TestDeployedFabricGrowsAndShrinksWithoutRestart(t *testing.T) {
 	d.startUnit("reflector", "rr-2")
 	d.startUnit("rack", "racks")
 	d.waitForCommand("trace 10.1.0.1 10.1.0.2"+d.waitUntilSettled(), 0, "delivers into rack 2")
-	getSession := func() node.PeerInfo {
-		peers := decodeOutput[[]operator.Answer[[]node.PeerInfo]](d.workspace, "show peers"+formatAdminFlag("leaf-1"))[0].Result
-		return peers[slices.IndexFunc(peers, func(peer node.PeerInfo) bool { return peer.RouterID.String() == "10.255.0.1" })]
+	getSession := func() api.PeerInfo {
+		peers := decodeOutput[[]operator.Answer[[]api.PeerInfo]](d.workspace, "show peers"+formatAdminFlag("leaf-1"))[0].Result
+		return peers[slices.IndexFunc(peers, func(peer api.PeerInfo) bool { return peer.RouterID.String() == "10.255.0.1" })]
 	}
 	getUptime := func() float64 {
-		return decodeOutput[[]operator.Answer[admin.Status]](d.workspace, "show status"+formatAdminFlag("leaf-1"))[0].Result.UptimeSeconds
+		return decodeOutput[[]operator.Answer[api.Status]](d.workspace, "show status"+formatAdminFlag("leaf-1"))[0].Result.UptimeSeconds
 	}
 	// The order of the two queries makes this an upper bound of the session's start, and the last one a lower bound.
 	sessionUptime := getSession().UptimeSeconds

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // keepalived gives up its addresses for three advertisement intervals after any loss of carrier.

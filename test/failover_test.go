@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // startKeepalived runs VRRP instance 1 with the given further settings, and returns the function that stops it.

@@ -12,16 +12,16 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // listLinks returns the attachments that a node knows, as RACK-SWITCH:STATE with the last byte of the router ID.
 func (f *inventoryFabric) listLinks(name string) string {
 	var links []string
-	for _, rack := range decodeOutput[[]operator.Answer[[]node.EthernetSegmentInfo]](f.workspace, "show es --node "+name+asReader)[0].Result {
+	for _, rack := range decodeOutput[[]operator.Answer[[]api.EthernetSegmentInfo]](f.workspace, "show es --node "+name+asReader)[0].Result {
 		for _, member := range rack.Members {
 			links = append(links, fmt.Sprint(rack.Rack, "-", uint8(member.Switch), ":", member.State))
 		}
@@ -109,7 +109,7 @@ func TestRestartSkipsWhatIsDeadOrUnsafe(t *testing.T) {
 	t.Log("a node that would not start again keeps running")
 	f.writeFile("etc/leaf-1.yaml", "listen: nowhere")
 	f.expectCommand("restart leaf-1"+asOperator, 2, "not restarting")
-	if reasons := f.getStatus("leaf-1").Reasons; slices.Contains(reasons, node.Reason{Kind: node.ReasonDrained}) {
+	if reasons := f.getStatus("leaf-1").Reasons; slices.Contains(reasons, api.Reason{Kind: api.ReasonDrained}) {
 		t.Errorf("leaf-1 has the reasons %v after the failure", reasons)
 	}
 }
@@ -132,8 +132,8 @@ func TestRestartAnswersRequestsInProgress(t *testing.T) {
 		}
 	}
 	expectResponse(http.StatusContinue)
-	client := admin.NewClient(filepath.Join(f.directory, "run/racks-1/admin.sock"))
-	_, err = admin.RestartProcess.Call(t.Context(), client, admin.Empty{})
+	client := client.NewUnix(filepath.Join(f.directory, "run/racks-1/admin.sock"))
+	_, err = api.RestartProcess.Call(t.Context(), client, api.Empty{})
 	requireNoError(t, err)
 	waitUntil(t, "racks-1 accepts no request", func() bool {
 		_, err := client.GetStatus(t.Context())

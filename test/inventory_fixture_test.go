@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/ops/deploy"
 	"bilvane.example/evpn/internal/ops/operator"
 )
@@ -137,9 +137,9 @@ func (f *inventoryFabric) waitUntilSettled() {
 }
 
 // getStatus also returns the status of a node that is not serving.
-func (f *inventoryFabric) getStatus(name string) admin.Status {
+func (f *inventoryFabric) getStatus(name string) api.Status {
 	f.t.Helper()
-	var answers []operator.Answer[admin.Status]
+	var answers []operator.Answer[api.Status]
 	waitUntil(f.t, name+" answers", func() bool {
 		output, _ := f.runCommand("show status --json --node " + name + asReader)
 		return json.NewDecoder(strings.NewReader(output)).Decode(&answers) == nil

@@ -10,8 +10,8 @@ import (
 
 	"github.com/google/nftables"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 )
 
 // addAcceptingFilter has the form of libvirt's policer, which accepts each frame within its rate.
@@ -117,8 +117,8 @@ func TestRefusedAttachLeavesInterfaceDown(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacksWith(strings.ReplaceAll(bothLinks, `"}`, `", segments: [200]}`))
 	// Only a migration opens its device before the switches have answered.
-	vm := admin.VM{Rack: 1, VNI: 100, MAC: getGuestMAC(2), Interface: "vnet0", Namespace: "/run/netns/" + host.name, IsManaged: true, IsMigration: true}
-	if _, err := admin.AttachVM.Call(t.Context(), admin.NewClient(filepath.Join(nodes.directory, "rack1.sock")), vm); err == nil || !strings.Contains(err.Error(), "refused") {
+	vm := api.VM{Rack: 1, VNI: 100, MAC: getGuestMAC(2), Interface: "vnet0", Namespace: "/run/netns/" + host.name, IsManaged: true, IsMigration: true}
+	if _, err := api.AttachVM.Call(t.Context(), client.NewUnix(filepath.Join(nodes.directory, "rack1.sock")), vm); err == nil || !strings.Contains(err.Error(), "refused") {
 		t.Fatalf("the attach returns %v, expected a refusal", err)
 	}
 	if link := host.expectSuccess("ip link show vnet0 up"); link != "" {
@@ -136,7 +136,7 @@ func TestRedirectionOfDeletedInterfaceAffectsNoOther(t *testing.T) {
 	nodes.startTwoRacks()
 	nodes.attachInterface(host, "vnet0", 1, 2)
 	host.expectSuccess("ip link delete vnet0")
-	nodes.waitForState(1, 2, node.VMFailed)
+	nodes.waitForState(1, 2, api.VMFailed)
 	successor := newVethGuest(t, host, "vnet0", 3)
 	host.expectSuccess("ip link set vnet0 up")
 	waitUntil(t, "the host gets the frames of its new interface", func() bool { return isBroadcastReceived(successor, host) })

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 // formatVMFlags names guest index of VNI 100 in a rack.
@@ -19,14 +19,14 @@ func formatVMFlags(rackID, index int) string {
 	return fmt.Sprintf(" --admin rack%d.sock --rack %[1]d --vni 100 --mac %v", rackID, getGuestMAC(index))
 }
 
-func (nodes *testFabric) waitForState(rackID, index int, expected node.VMState) {
+func (nodes *testFabric) waitForState(rackID, index int, expected api.VMState) {
 	nodes.t.Helper()
 	nodes.waitForOutput("vm list"+formatVMFlags(rackID, index), string(expected))
 }
 
 func (nodes *testFabric) getRecord(mac fabric.MAC) fabric.Address {
 	nodes.t.Helper()
-	info, err := admin.NewClient(filepath.Join(nodes.directory, "reflector.sock")).GetAddress(nodes.t.Context(), fabric.Key{VNI: 100, MAC: mac})
+	info, err := client.NewUnix(filepath.Join(nodes.directory, "reflector.sock")).GetAddress(nodes.t.Context(), fabric.Key{VNI: 100, MAC: mac})
 	if err != nil || info == nil {
 		nodes.t.Fatalf("the reflector has no record of %v: %v", mac, err)
 	}
@@ -99,10 +99,10 @@ func TestVMsSurviveRestartOfRackProcess(t *testing.T) {
 	nodes.waitForLocation(getGuestMAC(6), 1)
 	nodes.startRack(2)
 	for _, index := range []int{2, 3} {
-		nodes.waitForState(2, index, node.VMDurable)
+		nodes.waitForState(2, index, api.VMDurable)
 		client.waitForSuccess(fmt.Sprint("ping -c 1 -W 1 192.168.0.", index))
 	}
-	nodes.waitForState(2, 6, node.VMSuperseded)
+	nodes.waitForState(2, 6, api.VMSuperseded)
 	nodes.expectStableLocation(getGuestMAC(6), 1)
 	nodes.expectCommand("vm wait"+formatVMFlags(2, 5), 2, "does not host the VM")
 	nodes.expectCommand("vm wait"+formatVMFlags(2, 4), 1, "no such device")
@@ -123,11 +123,11 @@ func TestRepeatedAttachChangesNothing(t *testing.T) {
 	before := nodes.getRecord(getGuestMAC(1))
 	nodes.attachGuest(guest, 1, "--vni 100 --managed")
 	nodes.attachGuest(guest, 1, "--vni 100 --managed --inactive")
-	var list []admin.VMStatus
+	var list []api.VMStatus
 	if err := json.Unmarshal([]byte(nodes.expectCommand("vm list --json --admin rack1.sock", 0, "")), &list); err != nil {
 		t.Fatal(err)
 	}
-	if len(list) != 1 || list[0].State != node.VMDurable || list[0].TAP != "eth0" || list[0].Sequence != before.Sequence {
+	if len(list) != 1 || list[0].State != api.VMDurable || list[0].TAP != "eth0" || list[0].Sequence != before.Sequence {
 		t.Errorf("the list is %+v, expected one durable VM on eth0 with sequence %d", list, before.Sequence)
 	}
 	nodes.expectCommand("vm attach --tap eth0 --netns "+guest.name+formatVMFlags(1, 1), 2, "with other settings")

@@ -4,13 +4,12 @@ import (
 	"slices"
 	"strings"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
-func (lab operatedLab) getPeers(name string) []node.PeerInfo {
-	return decodeOutput[[]operator.Answer[[]node.PeerInfo]](lab.workspace, "show peers --node "+name)[0].Result
+func (lab operatedLab) getPeers(name string) []api.PeerInfo {
+	return decodeOutput[[]operator.Answer[[]api.PeerInfo]](lab.workspace, "show peers --node "+name)[0].Result
 }
 
 func testConfig(lab operatedLab) {
@@ -63,15 +62,15 @@ func testRestart(lab operatedLab) {
 	lab.expectCommand("restart", 2, "--all")
 	lab.expectCommand("restart switch-0 --exec false", 2, "--exec for switch-0: exit status 1")
 	lab.expectCommand("restart switch-0 --exec true --settle-timeout 2s", 2, "still the old process")
-	before := decodeOutput[[]operator.Answer[admin.Status]](lab.workspace, "show status")
+	before := decodeOutput[[]operator.Answer[api.Status]](lab.workspace, "show status")
 	lab.expectNoLoss(func() {
 		expected := [][]string{{"reflector-0"}, {"reflector-1"}, {"switch-0", "switch-1"}, {"switch-2", "switch-3"}}
 		if batches := decodeOutput[[][]string](lab.workspace, "restart --all"); !slices.EqualFunc(batches, expected, slices.Equal) {
 			lab.t.Errorf("the batches are %v, expected %v", batches, expected)
 		}
 	})
-	for index, answer := range decodeOutput[[]operator.Answer[admin.Status]](lab.workspace, "show status") {
-		if status := answer.Result; status.Role != admin.RoleRack && status.PID == before[index].Result.PID {
+	for index, answer := range decodeOutput[[]operator.Answer[api.Status]](lab.workspace, "show status") {
+		if status := answer.Result; status.Role != api.RoleRack && status.PID == before[index].Result.PID {
 			lab.t.Errorf("%s was not restarted", answer.Node)
 		}
 	}

@@ -14,9 +14,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 var comparedMoveCount = flag.Int("compared-moves", 2, "number of moves per system in TestMigrationBesideFRR")
@@ -190,9 +191,9 @@ func (nodes *testFabric) movePreparedGuest(vm *movingVM, results *moveResults, i
 	nodes.expectCommand(fmt.Sprintf("vm prepare --to-admin rack%d.sock --to-rack %[1]d --to-netns %s", to, vm.guests[1-vm.current].name)+formatVMFlags(from, 2), 0, "prepared")
 	var pause func()
 	if isPaused {
-		client := admin.NewClient(filepath.Join(nodes.directory, fmt.Sprintf("rack%d.sock", from)))
+		client := client.NewUnix(filepath.Join(nodes.directory, fmt.Sprintf("rack%d.sock", from)))
 		pause = func() {
-			_, err := admin.PauseVM.Call(nodes.t.Context(), client, admin.VMName{Rack: fabric.RackID(from), VNI: 100, MAC: getGuestMAC(2)})
+			_, err := api.PauseVM.Call(nodes.t.Context(), client, api.VMName{Rack: fabric.RackID(from), VNI: 100, MAC: getGuestMAC(2)})
 			requireNoError(nodes.t, err)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/link/mtu"
 )
 

@@ -9,13 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 func (nodes *testFabric) listBindings(node string) []fabric.Binding {
 	// A node that is starting has none.
-	bindings, _ := admin.ListBindings.Bind(admin.AddressFilter{Limit: 1000})(admin.NewClient(filepath.Join(nodes.directory, node+".sock")), nodes.t.Context())
+	bindings, _ := client.Bind(api.ListBindings, api.AddressFilter{Limit: 1000})(client.NewUnix(filepath.Join(nodes.directory, node+".sock")), nodes.t.Context())
 	return slices.DeleteFunc(bindings, func(binding fabric.Binding) bool { return binding.IsWithdrawn() })
 }
 
@@ -38,7 +39,7 @@ func (nodes *testFabric) waitForOwner(ip string, expected fabric.MAC) {
 func (nodes *testFabric) waitForIP(ip string, expected fabric.MAC) {
 	nodes.t.Helper()
 	for _, node := range []string{"reflector", "switch1", "switch2"} {
-		client := admin.NewClient(filepath.Join(nodes.directory, node+".sock"))
+		client := client.NewUnix(filepath.Join(nodes.directory, node+".sock"))
 		waitUntil(nodes.t, fmt.Sprintf("%s has %s for %v", node, ip, expected), func() bool {
 			info, err := client.GetAddress(nodes.t.Context(), fabric.Key{VNI: 100, MAC: expected})
 			return err == nil && info != nil && !info.IsWithdrawn() && info.IP.String() == ip ||

@@ -16,9 +16,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/ops/deploy"
 	"bilvane.example/evpn/internal/sys/pki"
@@ -78,8 +78,8 @@ func (f *mockFabric) isDead(member deploy.Member) bool {
 	return member.Site == mockDeadSite && f.isSiteDead.Load()
 }
 
-func handleMockQuery[Request, Response any](f *mockFabric, member deploy.Member, server *admin.Server, operation admin.Operation[Request, Response], getResponse func() Response) {
-	operation.Handle(server, func(ctx context.Context, _ Request) (Response, error) {
+func handleMockQuery[Request, Response any](f *mockFabric, member deploy.Member, server *admin.Server, operation api.Operation[Request, Response], getResponse func() Response) {
+	admin.Handle(server, operation, func(ctx context.Context, _ Request) (Response, error) {
 		if time.Sleep(mockRoundTrip); f.isDead(member) {
 			<-ctx.Done()
 		}
@@ -97,16 +97,16 @@ func (f *mockFabric) startMember(member deploy.Member) {
 	server := admin.NewServer(logger)
 	listNeighbors := sync.OnceValue(func() (neighbors []deploy.Member) {
 		for _, other := range f.members {
-			isMeshPeer := member.Role == admin.RoleReflector && other.Role == admin.RoleReflector && other.Name != member.Name
-			if isMeshPeer || member.Role == admin.RoleReflector && other.Role == admin.RoleSwitch && other.Site == member.Site {
+			isMeshPeer := member.Role == api.RoleReflector && other.Role == api.RoleReflector && other.Name != member.Name
+			if isMeshPeer || member.Role == api.RoleReflector && other.Role == api.RoleSwitch && other.Site == member.Site {
 				neighbors = append(neighbors, other)
 			}
 		}
 		return neighbors
 	})
-	listPeers := func() (peers []node.PeerInfo) {
+	listPeers := func() (peers []api.PeerInfo) {
 		for _, other := range listNeighbors() {
-			peer := node.PeerInfo{RouterID: other.RouterID, Role: string(other.Role), State: "synchronized"}
+			peer := api.PeerInfo{RouterID: other.RouterID, Role: string(other.Role), State: "synchronized"}
 			if f.isDead(other) {
 				peer.State = "connecting"
 			}
@@ -114,10 +114,10 @@ func (f *mockFabric) startMember(member deploy.Member) {
 		}
 		return peers
 	}
-	handleMockQuery(f, member, server, admin.GetPeers, listPeers)
-	handleMockQuery(f, member, server, admin.GetEthernetSegments, f.listSegments)
-	handleMockQuery(f, member, server, admin.GetStatus, func() admin.Status {
-		status := admin.Status{Role: member.Role, RouterID: member.RouterID, IsServing: true, AddressCount: 1_800_000, Detail: detail}
+	handleMockQuery(f, member, server, api.GetPeers, listPeers)
+	handleMockQuery(f, member, server, api.GetEthernetSegments, f.listSegments)
+	handleMockQuery(f, member, server, api.GetStatus, func() api.Status {
+		status := api.Status{Role: member.Role, RouterID: member.RouterID, IsServing: true, AddressCount: 1_800_000, Detail: detail}
 		for _, peer := range listPeers() {
 			status.Reasons.AddSession(peer.RouterID, peer.State)
 		}
@@ -128,13 +128,13 @@ func (f *mockFabric) startMember(member deploy.Member) {
 	f.t.Cleanup(func() { requireNoError(f.t, stop()) })
 }
 
-func (f *mockFabric) listSegments() []node.EthernetSegmentInfo {
-	segments := make([]node.EthernetSegmentInfo, mockSiteCount*mockRacksPerSite)
+func (f *mockFabric) listSegments() []api.EthernetSegmentInfo {
+	segments := make([]api.EthernetSegmentInfo, mockSiteCount*mockRacksPerSite)
 	for _, member := range f.members {
 		for _, rack := range member.Racks {
-			if segment := &segments[rack-1]; member.Role == admin.RoleSwitch {
+			if segment := &segments[rack-1]; member.Role == api.RoleSwitch {
 				segment.Rack, segment.ESI = rack, rack.ESI().String()
-				segment.Members = append(segment.Members, node.MemberInfo{Switch: member.RouterID, State: "up", Sequence: 1 << 60, IsReachable: !f.isDead(member)})
+				segment.Members = append(segment.Members, api.MemberInfo{Switch: member.RouterID, State: "up", Sequence: 1 << 60, IsReachable: !f.isDead(member)})
 			}
 		}
 	}

@@ -5,10 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // expectSourceIPs requires that client gets the datagrams of guest from permittedIP, and none from droppedIP.
@@ -55,8 +53,8 @@ func TestDeclaredPortUsesOnlyItsIPs(t *testing.T) {
 	}
 	guest.expectSuccess("ip address add fd00::1/64 dev eth0")
 	waitUntil(t, "DAD finds the client", func() bool { return strings.Contains(guest.expectSuccess("ip address show dev eth0"), "dadfailed") })
-	list, err := admin.ListVMs.Call(t.Context(), nodes.getRackClient(2), admin.VMFilter{})
-	if err != nil || len(list) != 1 || len(list[0].Drops) != 2 || list[0].Drops[portpolicy.SourceIP] != 1 || list[0].Drops[portpolicy.NeighborClaim] < 2 {
+	list, err := api.ListVMs.Call(t.Context(), nodes.getRackClient(2), api.VMFilter{})
+	if err != nil || len(list) != 1 || len(list[0].Drops) != 2 || list[0].Drops[api.DropSourceIP] != 1 || list[0].Drops[api.DropNeighborClaim] < 2 {
 		t.Errorf("the list is %+v with error %v, expected one drop for its source IP, and at least two claims", list, err)
 	}
 	nodes.expectCommand("vm list"+formatVMFlags(2, 2), 0, "source_ip=1")
@@ -84,7 +82,7 @@ func TestPolicyFollowsUpdatesMigrationsAndRestarts(t *testing.T) {
 			nodes.migrateGuest(2, 2, 1)
 			expectSourceIPs("after migrate", guest, client, second, first)
 
-			vm, err := nodes.getRackClient(1).DetachVM(t.Context(), admin.DetachRequest{VMName: getVMName(1, 2), IsMigration: true})
+			vm, err := nodes.getRackClient(1).DetachVM(t.Context(), api.DetachRequest{VMName: getVMName(1, 2), IsMigration: true})
 			if vm.Rack = 2; err == nil {
 				_, err = nodes.getRackClient(2).AttachVM(t.Context(), vm)
 			}
@@ -105,7 +103,7 @@ func TestPolicyFollowsUpdatesMigrationsAndRestarts(t *testing.T) {
 			if !isBroadcastReceived(arrived, client, "src", second) {
 				t.Errorf("the port without ips drops %s", second)
 			}
-			nodes.waitForState(1, 2, node.VMDurable)
+			nodes.waitForState(1, 2, api.VMDurable)
 		})
 	}
 }
@@ -123,10 +121,10 @@ func TestDeclaredPortServesDHCPAndRoutesOnlyIfAllowed(t *testing.T) {
 	nodes.startDHCPServer(server, "--enable-ra", "--dhcp-range=fd00::,ra-only")
 	for _, service := range []struct {
 		request, flag string
-		reason        portpolicy.Reason
+		reason        api.PortDropReason
 	}{
-		{"busybox udhcpc -i eth0 -n -q -f -t 2 -T 1 -s /bin/true", "--allow-dhcp-server", portpolicy.DHCPServer},
-		{"rdisc6 -1 -r 2 eth0", "--allow-router-advertisements", portpolicy.RouterAdvertisement},
+		{"busybox udhcpc -i eth0 -n -q -f -t 2 -T 1 -s /bin/true", "--allow-dhcp-server", api.DropDHCPServer},
+		{"rdisc6 -1 -r 2 eth0", "--allow-router-advertisements", api.DropRouterAdvertisement},
 	} {
 		if output, err := client.newCommand(service.request).CombinedOutput(); err == nil {
 			t.Errorf("%s has an answer without %s:\n%s", service.request, service.flag, output)

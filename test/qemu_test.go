@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // guestInit gets a DHCP lease without IPv6, and then echoes TCP port 7.
@@ -177,18 +177,18 @@ func TestQEMUGuestGetsLeaseAndMigrates(t *testing.T) {
 				if after := nodes.expectStableLocation(getGuestMAC(2), fabric.RackID(from)); after != before {
 					t.Errorf("prepare changed the record from %+v to %+v", before, after)
 				}
-				nodes.expectCommand("vm list"+formatVMFlags(to, 2), 0, string(node.VMInactive))
+				nodes.expectCommand("vm list"+formatVMFlags(to, 2), 0, string(api.VMInactive))
 				stream.waitForProgress("while the destination is prepared")
 
 				destination.runMonitor("info status")
 				source.runMonitor("migrate -d unix:" + name + ".incoming")
 				nodes.expectCommand("vm wait --timeout 50s"+formatVMFlags(to, 2), 0, "durable")
 				stream.waitForProgress(fmt.Sprint("after the migration to rack ", to))
-				nodes.waitForState(from, 2, node.VMSuperseded)
+				nodes.waitForState(from, 2, api.VMSuperseded)
 				if err := source.command.Process.Kill(); err != nil {
 					t.Fatal(err)
 				}
-				nodes.waitForState(from, 2, node.VMFailed)
+				nodes.waitForState(from, 2, api.VMFailed)
 				nodes.expectCommand("vm detach --migration"+formatVMFlags(from, 2), 0, "detached")
 				nodes.expectStableLocation(getGuestMAC(2), fabric.RackID(to))
 				source = destination

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/replication/table"

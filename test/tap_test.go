@@ -9,8 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/link/mtu"
 )
 
@@ -51,7 +52,7 @@ func getGuestMAC(index int) fabric.MAC { return 2<<40 | fabric.MAC(index) }
 
 func (nodes *testFabric) waitForLocation(mac fabric.MAC, expected fabric.RackID) {
 	nodes.t.Helper()
-	client := admin.NewClient(filepath.Join(nodes.directory, "reflector.sock"))
+	client := client.NewUnix(filepath.Join(nodes.directory, "reflector.sock"))
 	waitUntil(nodes.t, fmt.Sprintf("%v is in rack %d", mac, expected), func() bool {
 		info, err := client.GetAddress(nodes.t.Context(), fabric.Key{VNI: 100, MAC: mac})
 		return err == nil && info != nil && info.Location() == expected
@@ -113,8 +114,8 @@ func (nodes *testFabric) attachEmulatedVM(rackID fabric.RackID, vni fabric.VNI, 
 }
 
 func (nodes *testFabric) tryAttachEmulatedVM(rackID fabric.RackID, vni fabric.VNI, index int) error {
-	vm := admin.VM{Rack: rackID, VNI: vni, MAC: getGuestMAC(index), IP: 10<<24 | fabric.IPv4(index), IsManaged: true}
-	_, err := admin.NewClient(filepath.Join(nodes.directory, fmt.Sprintf("rack%d.sock", rackID))).AttachVM(nodes.t.Context(), vm)
+	vm := api.VM{Rack: rackID, VNI: vni, MAC: getGuestMAC(index), IP: 10<<24 | fabric.IPv4(index), IsManaged: true}
+	_, err := client.NewUnix(filepath.Join(nodes.directory, fmt.Sprintf("rack%d.sock", rackID))).AttachVM(nodes.t.Context(), vm)
 	return err
 }
 

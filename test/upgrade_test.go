@@ -11,8 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 const (
@@ -147,8 +148,8 @@ func (u *upgrade) storeRecords() []fabric.Address {
 }
 
 func (u *upgrade) listRecords(name string) []fabric.Address {
-	client := admin.NewClient(filepath.Join(u.directory, "run", name, "admin.sock"))
-	records, err := admin.ListAddresses.Call(u.t.Context(), client, admin.AddressFilter{VNI: storedVNI, Limit: admin.MaxListedAddresses})
+	client := client.NewUnix(filepath.Join(u.directory, "run", name, "admin.sock"))
+	records, err := api.ListAddresses.Call(u.t.Context(), client, api.AddressFilter{VNI: storedVNI, Limit: api.MaxListedAddresses})
 	requireNoError(u.t, err)
 	slices.SortFunc(records, func(left, right fabric.Address) int { return cmp.Compare(left.MAC, right.MAC) })
 	return records

@@ -11,11 +11,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 )
 
 // getStoreDirectory returns the default data_dir of rack 1.
@@ -109,15 +108,15 @@ func TestChangeOfHostedVMIsSavedInAdvance(t *testing.T) {
 	const supersededIndex, activeIndex, preparedIndex = 1, 2, 3
 	for index := 1; index <= 3; index++ {
 		nodes.expectCommand(fmt.Sprint("vm attach --managed --ip 192.168.0.", index)+formatVMFlags(1, index), 0, "attached")
-		nodes.waitForState(1, index, node.VMDurable)
+		nodes.waitForState(1, index, api.VMDurable)
 	}
 	nodes.killNode("rack1")
 	nodes.expectCommand("vm attach --managed --ip 192.168.0.1"+formatVMFlags(2, supersededIndex), 0, "attached")
-	nodes.waitForState(2, supersededIndex, node.VMDurable)
+	nodes.waitForState(2, supersededIndex, api.VMDurable)
 	nodes.startRack(1)
-	nodes.waitForState(1, supersededIndex, node.VMSuperseded)
+	nodes.waitForState(1, supersededIndex, api.VMSuperseded)
 	prepareDeparture := func(index int) error {
-		_, err := admin.PrepareDeparture.Call(t.Context(), nodes.getRackClient(1), admin.DepartureRequest{VMName: getVMName(1, index), TargetRack: 2})
+		_, err := api.PrepareDeparture.Call(t.Context(), nodes.getRackClient(1), api.DepartureRequest{VMName: getVMName(1, index), TargetRack: 2})
 		return err
 	}
 	if err := prepareDeparture(preparedIndex); err != nil {
@@ -131,8 +130,8 @@ func TestChangeOfHostedVMIsSavedInAdvance(t *testing.T) {
 	nodes.expectCommand("vm activate"+formatVMFlags(1, preparedIndex), 2, "save the VM for a restart")
 	nodes.expectCommand("vm pause"+formatVMFlags(1, preparedIndex), 0, "")
 	nodes.expectCommand("vm activate"+formatVMFlags(1, supersededIndex), 2, "save the VM for a restart")
-	if state := nodes.getVMStatus(getVMName(1, supersededIndex)).State; state != node.VMSuperseded {
-		t.Errorf("the state is %s, expected %s", state, node.VMSuperseded)
+	if state := nodes.getVMStatus(getVMName(1, supersededIndex)).State; state != api.VMSuperseded {
+		t.Errorf("the state is %s, expected %s", state, api.VMSuperseded)
 	}
 	nodes.expectStableLocation(getGuestMAC(supersededIndex), 2)
 }
@@ -145,13 +144,13 @@ func TestLocationEpochOutlastsTheLossOfEitherFile(t *testing.T) {
 			nodes := newTestFabric(t)
 			nodes.startTwoRacks()
 			nodes.restartRackWithConfiguredVM()
-			nodes.waitForState(1, 1, node.VMDurable)
+			nodes.waitForState(1, 1, api.VMDurable)
 			nodes.killNode("rack1")
 			requireNoError(t, os.Truncate(nodes.getStorePath(number), 0))
 			nodes.expectCommand("vm attach --managed --ip 192.168.0.1"+formatVMFlags(2, 1), 0, "attached")
-			nodes.waitForState(2, 1, node.VMDurable)
+			nodes.waitForState(2, 1, api.VMDurable)
 			nodes.startRackWithConfiguredVM()
-			nodes.waitForState(1, 1, node.VMSuperseded)
+			nodes.waitForState(1, 1, api.VMSuperseded)
 			nodes.expectStableLocation(getGuestMAC(1), 2)
 		})
 	}
@@ -162,7 +161,7 @@ func TestMigratedVMStaysAwayAfterTheLossOfEitherFile(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	nodes.restartRackWithConfiguredVM()
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.migrateGuest(1, 1, 2)
 	for number := 1; number <= 2; number++ {
 		nodes.killNode("rack1")
@@ -179,13 +178,13 @@ func TestQueriesAreAnsweredWhileSaveIsBlocked(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	nodes.expectCommand("vm attach --managed --ip 192.168.0.1"+formatVMFlags(1, 1), 0, "attached")
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.killNode("rack1")
 	nodes.expectCommand("vm attach --managed --ip 192.168.0.1"+formatVMFlags(2, 1), 0, "attached")
-	nodes.waitForState(2, 1, node.VMDurable)
+	nodes.waitForState(2, 1, api.VMDurable)
 	nodes.stallStore()
 	nodes.startRack(1)
-	nodes.waitForState(1, 1, node.VMSuperseded)
+	nodes.waitForState(1, 1, api.VMSuperseded)
 	nodes.expectCommand("vm wait --timeout 1ms"+formatVMFlags(1, 1), 2, vmstore.ErrStalled.Error())
 }
 
@@ -194,11 +193,11 @@ func TestRestartOnStalledDiskContinuesTheLocationEpochs(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	nodes.restartRackWithConfiguredVM()
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	before := nodes.getVMStatus(getVMName(1, 1)).Sequence
 	nodes.stallStore()
 	nodes.restartRackWithConfiguredVM()
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	if after := nodes.getVMStatus(getVMName(1, 1)).Sequence; after != before {
 		t.Errorf("the sequence number is %d after the restart, expected %d", after, before)
 	}
@@ -210,7 +209,7 @@ func TestFailedWriteIsRepeated(t *testing.T) {
 	nodes.startTwoRacks()
 	nodes.breakStore()
 	nodes.restartRackWithConfiguredVM()
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.waitForLog("rack1", "cannot write the VM store")
 	requireNoError(t, os.Remove(nodes.getStorePath(1)))
 	waitUntil(t, "the stay is stored", func() bool { return nodes.countStoredVMs() == 1 })
@@ -227,7 +226,7 @@ func TestStoreFollowsDataDirectory(t *testing.T) {
 		nodes.startNode("rack", "rack1", setting+`
 listen: HOST:1900
 racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}]}]`)
-		nodes.waitForState(1, 1, node.VMDurable)
+		nodes.waitForState(1, 1, api.VMDurable)
 	}
 	nodes.attachEmulatedVM(1, 100, 1)
 	nodes.attachEmulatedVM(1, 100, 2)
@@ -246,16 +245,16 @@ func TestRepeatedInactiveAttachUpdatesProbeTargets(t *testing.T) {
 	nodes.startTwoRacks()
 	nodes.expectCommand("vm attach --inactive --tap eth0 --netns "+guest.name+formatVMFlags(1, 1), 0, "attached")
 	vm := nodes.getVMStatus(getVMName(1, 1)).VM
-	vm.ProbeTargets = []packet.ProbeTarget{{MAC: vm.MAC, IP: fabric.IP{0: 0xfd, 15: 1}}}
-	_, err := admin.AttachVM.Call(t.Context(), nodes.getRackClient(1), vm)
+	vm.ProbeTargets = []api.ProbeTarget{{MAC: vm.MAC, IP: fabric.IP{0: 0xfd, 15: 1}}}
+	_, err := api.AttachVM.Call(t.Context(), nodes.getRackClient(1), vm)
 	requireNoError(t, err)
 	for restartCount := range 2 {
 		if restartCount > 0 {
 			nodes.killNode("rack1")
 			nodes.startRack(1)
-			nodes.waitForState(1, 1, node.VMInactive)
+			nodes.waitForState(1, 1, api.VMInactive)
 		}
-		if targets, err := admin.ListProbeTargets.Call(t.Context(), nodes.getRackClient(1), vm.GetName()); err != nil || !slices.Equal(targets, vm.ProbeTargets) {
+		if targets, err := api.ListProbeTargets.Call(t.Context(), nodes.getRackClient(1), vm.GetName()); err != nil || !slices.Equal(targets, vm.ProbeTargets) {
 			t.Errorf("after %d restarts, targets is %v with error %v, expected %v", restartCount, targets, err, vm.ProbeTargets)
 		}
 	}
@@ -266,15 +265,15 @@ func TestCallOnStalledDiskFailsAndChangesNothing(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	nodes.restartRackWithConfiguredVM()
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	resume := nodes.stallStore()
 	nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 2, vmstore.ErrStalled.Error())
-	if _, err := admin.RestartProcess.Call(t.Context(), nodes.getRackClient(1), admin.Empty{}); err == nil || !strings.Contains(err.Error(), vmstore.ErrStalled.Error()) {
+	if _, err := api.RestartProcess.Call(t.Context(), nodes.getRackClient(1), api.Empty{}); err == nil || !strings.Contains(err.Error(), vmstore.ErrStalled.Error()) {
 		t.Fatalf("the restart returned %v, expected %v", err, vmstore.ErrStalled)
 	}
 	nodes.waitForOutput("show status --admin rack1.sock", "\nserving: true")
 	resume()
 	nodes.waitForOutput("vm attach --managed --ip 192.168.0.2"+formatVMFlags(1, 2), "attached")
 	nodes.restartRackWithConfiguredVM()
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 }

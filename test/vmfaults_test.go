@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // listActiveRacks returns the racks in which guest index is active.
@@ -28,7 +28,7 @@ func (nodes *testFabric) waitForOnlyRack(index int) fabric.RackID {
 	nodes.t.Helper()
 	var racks []fabric.RackID
 	waitUntil(nodes.t, fmt.Sprintf("VM %d is durable in exactly one rack, which has its address", index), func() bool {
-		if racks = nodes.listActiveRacks(index); len(racks) != 1 || nodes.getVMStatus(getVMName(racks[0], index)).State != node.VMDurable {
+		if racks = nodes.listActiveRacks(index); len(racks) != 1 || nodes.getVMStatus(getVMName(racks[0], index)).State != api.VMDurable {
 			return false
 		}
 		record := nodes.getRecord(getGuestMAC(index))

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/sys/tap"
 )
 
@@ -55,11 +55,11 @@ racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_
 
 func (nodes *testFabric) waitForFixtureStates(absentIndexes []int) {
 	for index := fixtureConfigured; index <= fixtureDeleted; index++ {
-		expected := node.VMDurable
+		expected := api.VMDurable
 		if slices.Contains(absentIndexes, index) {
 			expected = stateAbsent
 		} else if index == fixtureInactive {
-			expected = node.VMInactive
+			expected = api.VMInactive
 		}
 		waitUntil(nodes.t, fmt.Sprintf("VM %d is %s", index, expected), func() bool { return nodes.getVMStatus(getVMName(1, index)).State == expected })
 	}

@@ -7,16 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 )
 
 // attachDetachResponse moves the VM with index from rack 1 to rack 2, as an orchestrator does. tap is its device there.
 func (nodes *testFabric) attachDetachResponse(index int, tap string) {
 	nodes.t.Helper()
-	vm, err := nodes.getRackClient(1).DetachVM(nodes.t.Context(), admin.DetachRequest{VMName: getVMName(1, index), IsMigration: true})
+	vm, err := nodes.getRackClient(1).DetachVM(nodes.t.Context(), api.DetachRequest{VMName: getVMName(1, index), IsMigration: true})
 	if vm.Rack, vm.TAP = 2, tap; err == nil {
 		_, err = nodes.getRackClient(2).AttachVM(nodes.t.Context(), vm)
 	}
@@ -33,14 +32,14 @@ func TestDetachResponseOfSupersededVMKeepsItActive(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	nodes.attachGuest(guest, 1, "--vni 100 --managed")
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.expectCommand("vm prepare --to-admin rack2.sock --to-rack 2 --to-tap eth1"+formatVMFlags(1, 1), 0, "prepared")
 	// The source's device then sends nothing that could reclaim the address.
 	guest.expectSuccess("ip link set eth0 down")
 	nodes.expectCommand("vm activate"+formatVMFlags(2, 1), 0, "activated")
-	nodes.waitForState(1, 1, node.VMSuperseded)
+	nodes.waitForState(1, 1, api.VMSuperseded)
 	nodes.attachDetachResponse(1, "eth1")
-	nodes.waitForState(2, 1, node.VMDurable)
+	nodes.waitForState(2, 1, api.VMDurable)
 }
 
 func TestDetachResponseActivatesPortWithHigherSequence(t *testing.T) {
@@ -49,10 +48,10 @@ func TestDetachResponseActivatesPortWithHigherSequence(t *testing.T) {
 	nodes.startTwoRacks()
 	const attach = "vm attach --ip 192.168.0.1 --managed"
 	nodes.expectCommand(attach+" --sequence 10"+formatVMFlags(1, 1), 0, "attached")
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.expectCommand(attach+" --sequence 20 --inactive"+formatVMFlags(2, 1), 0, "attached")
 	startedAt := time.Now()
-	if _, err := admin.PrepareDeparture.Call(t.Context(), nodes.getRackClient(1), admin.DepartureRequest{VMName: getVMName(1, 1), TargetRack: 2}); err != nil {
+	if _, err := api.PrepareDeparture.Call(t.Context(), nodes.getRackClient(1), api.DepartureRequest{VMName: getVMName(1, 1), TargetRack: 2}); err != nil {
 		t.Fatal(err)
 	}
 	if elapsed := time.Since(startedAt); elapsed < packet.MigrationInterval {
@@ -64,7 +63,7 @@ func TestDetachResponseActivatesPortWithHigherSequence(t *testing.T) {
 		t.Fatal("the attach of an earlier stay succeeded, expected an error")
 	}
 	nodes.attachDetachResponse(1, "")
-	nodes.waitForState(2, 1, node.VMDurable)
+	nodes.waitForState(2, 1, api.VMDurable)
 	if record := nodes.expectStableLocation(getGuestMAC(1), 2); record.Sequence != 20 {
 		t.Errorf("the sequence number is %d, expected 20", record.Sequence)
 	}
@@ -78,7 +77,7 @@ func TestRefusedMigrationsTakeNoSequenceNumber(t *testing.T) {
 	for range 2 {
 		nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 3"+formatVMFlags(1, 1), 2, "the VM stays in rack 1")
 	}
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	if record := nodes.expectStableLocation(getGuestMAC(1), 1); record.Sequence != 1 {
 		t.Errorf("the sequence number is %d, expected 1", record.Sequence)
 	}
@@ -90,7 +89,7 @@ func TestVMsLeaveRackWithFullDisk(t *testing.T) {
 	fillDisk := nodes.startTwoRacksOnSmallDisk()
 	for index := 1; index <= 2; index++ {
 		nodes.attachEmulatedVM(1, 100, index)
-		nodes.waitForState(1, index, node.VMDurable)
+		nodes.waitForState(1, index, api.VMDurable)
 	}
 	fillDisk()
 	nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 2"+formatVMFlags(1, 1), 0, "migrated")
@@ -115,14 +114,14 @@ racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_
 	}
 	nodes.killNode("rack1")
 	startSource(1, 2)
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.expectCommand("vm prepare --to-admin rack2.sock --to-rack 2"+formatVMFlags(1, 2), 0, "")
 	nodes.killNode("rack1")
 	nodes.attachEmulatedVM(2, 100, 1)
-	nodes.waitForState(2, 1, node.VMDurable)
+	nodes.waitForState(2, 1, api.VMDurable)
 
 	startSource(1, 2)
-	nodes.waitForState(1, 1, node.VMSuperseded)
+	nodes.waitForState(1, 1, api.VMSuperseded)
 	nodes.expectCommand("vm pause"+formatVMFlags(1, 2), 0, "")
 	nodes.killNode("rack1")
 	startSource(1)
@@ -135,10 +134,10 @@ func TestConfiguredVMLeavesRackWithFullDisk(t *testing.T) {
 	fillDisk := nodes.startTwoRacksOnSmallDisk()
 	fillDisk()
 	nodes.restartRackWithConfiguredVM()
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 3"+formatVMFlags(1, 1), 2, "the VM stays in rack 1")
 	nodes.restartRackWithConfiguredVM()
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 2"+formatVMFlags(1, 1), 0, "migrated")
 	nodes.restartRackWithConfiguredVM()
 	nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 2, "does not host")
@@ -166,5 +165,5 @@ racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_
 		nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 2, "does not host")
 	}
 	nodes.attachEmulatedVM(1, 100, 1)
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 }

@@ -8,9 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // newVethGuest returns a silent guest whose eth0 is the peer of the interface name in host.
@@ -25,11 +24,11 @@ func newVethGuest(t *testing.T, host *namespace, name string, index int) *namesp
 func (nodes *testFabric) attachInterface(host *namespace, name string, rackID, index int) {
 	nodes.t.Helper()
 	nodes.expectCommand(fmt.Sprintf("vm attach --managed --interface %s --netns %s", name, host.name)+formatVMFlags(rackID, index), 0, "attached")
-	nodes.waitForState(rackID, index, node.VMDurable)
+	nodes.waitForState(rackID, index, api.VMDurable)
 }
 
-func getVMName(rackID fabric.RackID, index int) admin.VMName {
-	return admin.VMName{Rack: rackID, VNI: 100, MAC: getGuestMAC(index)}
+func getVMName(rackID fabric.RackID, index int) api.VMName {
+	return api.VMName{Rack: rackID, VNI: 100, MAC: getGuestMAC(index)}
 }
 
 func (nodes *testFabric) restartRack(rackID int) {
@@ -81,14 +80,14 @@ func TestVMFilesWithoutIdentityRestoreOnlyTheirGuests(t *testing.T) {
 	files := []struct {
 		index    int
 		device   string
-		expected node.VMState
+		expected api.VMState
 	}{
-		{2, formatDevice("tap", "eth0", tapGuest), node.VMDurable},
-		{3, formatDevice("interface", "vnet0", host), node.VMFailed},
-		{4, formatDevice("interface", "vnet0", host), node.VMDurable},
-		{5, formatDevice("interface", "vnet1", host), node.VMFailed},
-		{6, formatDevice("tap", "eth0", replaced), node.VMFailed},
-		{7, `"ip":"192.168.0.7"`, node.VMDurable},
+		{2, formatDevice("tap", "eth0", tapGuest), api.VMDurable},
+		{3, formatDevice("interface", "vnet0", host), api.VMFailed},
+		{4, formatDevice("interface", "vnet0", host), api.VMDurable},
+		{5, formatDevice("interface", "vnet1", host), api.VMFailed},
+		{6, formatDevice("tap", "eth0", replaced), api.VMFailed},
+		{7, `"ip":"192.168.0.7"`, api.VMDurable},
 	}
 	for _, file := range files {
 		path := fmt.Sprintf("rack1.sock.vms/1-100-%012x.json", uint64(getGuestMAC(file.index)))
@@ -106,7 +105,7 @@ func TestVMFilesWithoutIdentityRestoreOnlyTheirGuests(t *testing.T) {
 	nodes.attachGuest(client, 2, "--vni 100 --managed")
 	for range 2 {
 		for _, file := range files {
-			if nodes.waitForState(1, file.index, file.expected); file.expected == node.VMDurable && strings.Contains(file.device, "netns") {
+			if nodes.waitForState(1, file.index, file.expected); file.expected == api.VMDurable && strings.Contains(file.device, "netns") {
 				client.waitForSuccess(fmt.Sprint("ping -c 1 -W 1 192.168.0.", file.index))
 			}
 		}
@@ -127,13 +126,13 @@ func TestVMReturnsIfItsMigrationIsAbandoned(t *testing.T) {
 	nodes.expectCommand("vm attach --ip 192.168.0.4 --managed"+formatVMFlags(1, 4), 0, "attached")
 	nodes.expectCommand("vm attach --ip 192.168.0.5"+formatVMFlags(1, 5), 0, "attached")
 	for index := 2; index <= 5; index++ {
-		nodes.waitForState(1, index, node.VMDurable)
-		if _, err := admin.BeginMigration.Call(t.Context(), nodes.getRackClient(1), admin.DepartureRequest{VMName: getVMName(1, index), TargetRack: 2}); err != nil {
+		nodes.waitForState(1, index, api.VMDurable)
+		if _, err := api.BeginMigration.Call(t.Context(), nodes.getRackClient(1), api.DepartureRequest{VMName: getVMName(1, index), TargetRack: 2}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for index := 2; index <= 4; index++ {
-		nodes.waitForState(1, index, node.VMDurable)
+		nodes.waitForState(1, index, api.VMDurable)
 	}
 	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
 	client.waitForSuccess("ping -c 1 -W 1 192.168.0.3")
@@ -154,7 +153,7 @@ func TestRestartKeepsPreparedMigrationAndUnansweredDeletion(t *testing.T) {
 	nodes.startTwoRacks()
 	for index := 1; index <= 3; index++ {
 		nodes.attachEmulatedVM(1, 100, index)
-		nodes.waitForState(1, index, node.VMDurable)
+		nodes.waitForState(1, index, api.VMDurable)
 	}
 	nodes.expectCommand("vm prepare --to-admin rack2.sock --to-rack 2"+formatVMFlags(1, 1), 0, "prepared")
 	nodes.killNode("switch1")
@@ -179,7 +178,7 @@ func TestRestartDoesNotRestartTimeoutOfDeletedVM(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacksWith(bothLinks + "\naddress_timeout: 5s")
 	nodes.expectCommand("vm attach --ip 192.168.0.1"+formatVMFlags(1, 1), 0, "attached")
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 0, "detached")
 	// No process lives as long as the timeout.
 	waitUntil(t, "the address times out", func() bool {
@@ -209,7 +208,7 @@ func TestAttachThatOneSwitchRefusesAnnouncesNothing(t *testing.T) {
 	nodes.startRack(2)
 	nodes.waitUntilSettled("rack1", "rack2")
 	nodes.attachEmulatedVM(1, 100, 1)
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	before := nodes.getRecord(getGuestMAC(1))
 	if err := nodes.tryAttachEmulatedVM(2, 100, 1); err == nil || !strings.Contains(err.Error(), "is not in the segments") {
 		t.Errorf("the attach returned %v, expected a refusal", err)
@@ -225,7 +224,7 @@ func TestOperationThatCannotBeSavedChangesNothing(t *testing.T) {
 	nodes.startTwoRacks()
 	nodes.expectCommand("vm attach --ip 192.168.0.1 --managed --sequence 5"+formatVMFlags(1, 1), 0, "attached")
 	nodes.expectCommand("vm attach --ip 192.168.0.2 --managed --inactive"+formatVMFlags(1, 2), 0, "attached")
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.breakStore()
 	for command, index := range map[string]int{
 		"vm attach --ip 192.168.0.1 --managed --sequence 6": 1, "vm detach": 1, "vm migrate --to-admin rack2.sock --to-rack 2": 1,
@@ -236,7 +235,7 @@ func TestOperationThatCannotBeSavedChangesNothing(t *testing.T) {
 	if record := nodes.expectStableLocation(getGuestMAC(1), 1); record.Sequence != 5 {
 		t.Errorf("the sequence number is %d, expected 5", record.Sequence)
 	}
-	for index, expected := range map[int]node.VMState{1: node.VMDurable, 2: node.VMInactive, 3: stateAbsent} {
+	for index, expected := range map[int]api.VMState{1: api.VMDurable, 2: api.VMInactive, 3: stateAbsent} {
 		if state := nodes.getVMStatus(getVMName(1, index)).State; state != expected {
 			t.Errorf("VM %d is %s, expected %s", index, state, expected)
 		}
@@ -265,7 +264,7 @@ func TestGuestOutlivesThePathOfItsNamespace(t *testing.T) {
 	_ = holder.Wait() // It reports the signal.
 	// The command checks the device first. No rack could open it again by that path.
 	nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 2"+formatVMFlags(1, 2), 2, "no such file")
-	nodes.waitForState(1, 2, node.VMDurable)
+	nodes.waitForState(1, 2, api.VMDurable)
 	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
 }
 
@@ -274,14 +273,14 @@ func TestUnmanagedVMMigratesToItsSupersededPort(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	nodes.expectCommand("vm attach --ip 192.168.0.1"+formatVMFlags(1, 1), 0, "attached")
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 	nodes.killNode("rack1")
 	nodes.expectCommand("vm attach --ip 192.168.0.1"+formatVMFlags(2, 1), 0, "attached")
-	nodes.waitForState(2, 1, node.VMDurable)
+	nodes.waitForState(2, 1, api.VMDurable)
 	nodes.startRack(1)
-	nodes.waitForState(1, 1, node.VMSuperseded)
+	nodes.waitForState(1, 1, api.VMSuperseded)
 	nodes.migrateGuest(1, 2, 1)
-	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForState(1, 1, api.VMDurable)
 }
 
 func TestDeviceHasOneVM(t *testing.T) {
@@ -295,7 +294,7 @@ func TestDeviceHasOneVM(t *testing.T) {
 	nodes.expectCommand(attach+" --interface vm1"+formatVMFlags(1, 3), 2, "is attached to it")
 	nodes.expectCommand(attach+" --interface vm2"+formatVMFlags(1, 2), 0, "attached")
 	nodes.expectCommand(attach+" --tap vm2"+formatVMFlags(2, 3), 2, "is attached to it")
-	nodes.waitForState(1, 2, node.VMDurable)
+	nodes.waitForState(1, 2, api.VMDurable)
 	host.expectSuccess("ip link delete vm2")
 	nodes.expectCommand("vm wait"+formatVMFlags(1, 2), 1, "failed")
 }
@@ -308,8 +307,8 @@ func TestRemovedRackLeavesNoRecord(t *testing.T) {
 	original := string(nodes.readFile("rack1.yaml"))
 	for _, content := range []string{strings.Replace(original, "{id: 1,", "{id: 3,", 1), original} {
 		nodes.writeFile("rack1.yaml", content)
-		request := admin.ConfigRequest{Path: filepath.Join(nodes.directory, "rack1.yaml"), ShouldApply: true}
-		if result, err := admin.LoadConfig.Call(t.Context(), nodes.getRackClient(1), request); err != nil || !result.IsApplied {
+		request := api.ConfigRequest{Path: filepath.Join(nodes.directory, "rack1.yaml"), ShouldApply: true}
+		if result, err := api.LoadConfig.Call(t.Context(), nodes.getRackClient(1), request); err != nil || !result.IsApplied {
 			t.Fatalf("the configuration was not applied: %+v, %v", result, err)
 		}
 	}

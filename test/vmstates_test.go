@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/mtu"
 )
 
@@ -43,34 +43,34 @@ other-frame      | absent 0   | durable 1  | inactive 2  | durable 1     | !fail
 delete-device    | absent 0   | failed 1   | failed 2    | failed 2      | !failed 1 | absent 2
 restart          | absent 0   | durable 1  | inactive 2  | superseded 2  | failed 1  | absent 2`
 
-const stateAbsent node.VMState = "absent"
+const stateAbsent api.VMState = "absent"
 
 // vmCell is one cell of vmStateTable, with a VM of its own.
 type vmCell struct {
 	nodes                         *testFabric
 	guests                        *namespace
-	vm                            admin.VM
+	vm                            api.VM
 	initialState, operation, text string
 }
 
-func (nodes *testFabric) getRackClient(rackID fabric.RackID) *admin.Client {
-	return admin.NewClient(filepath.Join(nodes.directory, fmt.Sprintf("rack%d.sock", rackID)))
+func (nodes *testFabric) getRackClient(rackID fabric.RackID) *client.Client {
+	return client.NewUnix(filepath.Join(nodes.directory, fmt.Sprintf("rack%d.sock", rackID)))
 }
 
-func (nodes *testFabric) getVMStatus(name admin.VMName) admin.VMStatus {
+func (nodes *testFabric) getVMStatus(name api.VMName) api.VMStatus {
 	nodes.t.Helper()
-	list, err := admin.ListVMs.Call(nodes.t.Context(), nodes.getRackClient(name.Rack), admin.VMFilter(name))
+	list, err := api.ListVMs.Call(nodes.t.Context(), nodes.getRackClient(name.Rack), api.VMFilter(name))
 	if err != nil {
 		nodes.t.Fatal(err)
 	}
 	if len(list) == 0 {
-		return admin.VMStatus{State: stateAbsent}
+		return api.VMStatus{State: stateAbsent}
 	}
 	return list[0]
 }
 
 func (cell *vmCell) describeState() string {
-	info, err := admin.NewClient(filepath.Join(cell.nodes.directory, "reflector.sock")).GetAddress(cell.nodes.t.Context(), cell.vm.GetName().GetKey())
+	info, err := client.NewUnix(filepath.Join(cell.nodes.directory, "reflector.sock")).GetAddress(cell.nodes.t.Context(), cell.vm.GetName().GetKey())
 	location := fabric.NoRack
 	if err == nil && info != nil {
 		location = info.Location()
@@ -93,7 +93,7 @@ func (cell *vmCell) waitForState(phase, expected string) {
 	})
 }
 
-func (cell *vmCell) attachVM(change func(*admin.VM)) error {
+func (cell *vmCell) attachVM(change func(*api.VM)) error {
 	vm := cell.vm
 	change(&vm)
 	_, err := cell.nodes.getRackClient(vm.Rack).AttachVM(cell.nodes.t.Context(), vm)
@@ -102,15 +102,15 @@ func (cell *vmCell) attachVM(change func(*admin.VM)) error {
 
 // attachInOtherRack gives the VM a port in rack 2, whose silent guest never takes the address back.
 func (cell *vmCell) attachInOtherRack(sequence fabric.Sequence) error {
-	return cell.attachVM(func(vm *admin.VM) { vm.Rack, vm.Sequence, vm.TAP = 2, sequence, vm.TAP+"r" })
+	return cell.attachVM(func(vm *api.VM) { vm.Rack, vm.Sequence, vm.TAP = 2, sequence, vm.TAP+"r" })
 }
 
-func (cell *vmCell) getDeparture() admin.DepartureRequest {
-	return admin.DepartureRequest{VMName: cell.vm.GetName(), TargetRack: 2}
+func (cell *vmCell) getDeparture() api.DepartureRequest {
+	return api.DepartureRequest{VMName: cell.vm.GetName(), TargetRack: 2}
 }
 
 func (cell *vmCell) beginAndAttach() error {
-	offer, err := admin.BeginMigration.Call(cell.nodes.t.Context(), cell.nodes.getRackClient(1), cell.getDeparture())
+	offer, err := api.BeginMigration.Call(cell.nodes.t.Context(), cell.nodes.getRackClient(1), cell.getDeparture())
 	if err == nil {
 		_, err = cell.nodes.getRackClient(2).AttachVM(cell.nodes.t.Context(), offer)
 	}
@@ -150,33 +150,33 @@ func (cell *vmCell) runOperation(ctx context.Context, operation string) (err err
 	client, name := cell.nodes.getRackClient(1), cell.vm.GetName()
 	switch operation {
 	case "attach", "attach-inactive", "attach-migration":
-		err = cell.attachVM(func(vm *admin.VM) {
+		err = cell.attachVM(func(vm *api.VM) {
 			vm.IsInactive, vm.IsMigration = operation == "attach-inactive", operation == "attach-migration"
 		})
 	case "attach-higher":
-		err = cell.attachVM(func(vm *admin.VM) { vm.Sequence = 20 })
+		err = cell.attachVM(func(vm *api.VM) { vm.Sequence = 20 })
 	case "attach-other":
-		err = cell.attachVM(func(vm *admin.VM) { vm.Sequence, vm.TAP = 20, vm.TAP+"o" })
+		err = cell.attachVM(func(vm *api.VM) { vm.Sequence, vm.TAP = 20, vm.TAP+"o" })
 	case "activate":
-		_, err = admin.ActivateVM.Call(ctx, client, name)
+		_, err = api.ActivateVM.Call(ctx, client, name)
 	case "prepare":
-		_, err = admin.PrepareDeparture.Call(ctx, client, cell.getDeparture())
+		_, err = api.PrepareDeparture.Call(ctx, client, cell.getDeparture())
 	case "pause":
-		_, err = admin.PauseVM.Call(ctx, client, name)
+		_, err = api.PauseVM.Call(ctx, client, name)
 	case "detach", "detach-migration":
-		_, err = client.DetachVM(ctx, admin.DetachRequest{VMName: name, IsMigration: operation == "detach-migration"})
+		_, err = client.DetachVM(ctx, api.DetachRequest{VMName: name, IsMigration: operation == "detach-migration"})
 	case "migrate":
 		if err = cell.beginAndAttach(); err == nil {
 			err = cell.runOperation(ctx, "commit")
 		}
 	case "migrate-abort":
-		if _, err = admin.BeginMigration.Call(ctx, client, cell.getDeparture()); err == nil {
+		if _, err = api.BeginMigration.Call(ctx, client, cell.getDeparture()); err == nil {
 			err = cell.runOperation(ctx, "abort")
 		}
 	case "commit":
-		_, err = admin.CommitMigration.Call(ctx, client, cell.getDeparture())
+		_, err = api.CommitMigration.Call(ctx, client, cell.getDeparture())
 	case "abort":
-		_, err = admin.AbortMigration.Call(ctx, client, cell.getDeparture())
+		_, err = api.AbortMigration.Call(ctx, client, cell.getDeparture())
 	case "rarp":
 		err = cell.guests.sendFrame(cell.vm.TAP, packet.AppendRARP(nil, name.MAC))
 	case "other-frame":
@@ -225,7 +225,7 @@ func (nodes *testFabric) newVMCells(guests *namespace) (cells []*vmCell) {
 		texts := strings.Split(row, "|")
 		for column := 1; column < len(states); column++ {
 			index := 2 + len(cells)
-			vm := admin.VM{Rack: 1, VNI: 100, MAC: getGuestMAC(index), TAP: fmt.Sprint("vm", index), Namespace: "/run/netns/" + guests.name, IsManaged: true, Sequence: 10}
+			vm := api.VM{Rack: 1, VNI: 100, MAC: getGuestMAC(index), TAP: fmt.Sprint("vm", index), Namespace: "/run/netns/" + guests.name, IsManaged: true, Sequence: 10}
 			cells = append(cells, &vmCell{nodes, guests, vm, strings.TrimSpace(states[column]), strings.TrimSpace(texts[0]), strings.TrimSpace(texts[column])})
 			for _, suffix := range []string{"", "r", "o"} {
 				commands += fmt.Sprintf("tuntap add %s mode tap\nlink set %[1]s mtu %d up\n", vm.TAP+suffix, mtu.DefaultGuestMTU)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The backup becomes master each time that the primary stops, and only an advertisement from the other rack ends that.

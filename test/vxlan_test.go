@@ -10,9 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/link/mtu"
 )
@@ -124,7 +125,7 @@ func (space *namespace) readCounter(name string) int {
 }
 
 func (nodes *gatewayFabric) getAddress(index int) fabric.Address {
-	info, err := admin.NewClient(filepath.Join(nodes.directory, "reflector.sock")).GetAddress(nodes.t.Context(), fabric.Key{VNI: 100, MAC: getGuestMAC(index)})
+	info, err := client.NewUnix(filepath.Join(nodes.directory, "reflector.sock")).GetAddress(nodes.t.Context(), fabric.Key{VNI: 100, MAC: getGuestMAC(index)})
 	if err != nil || info == nil {
 		nodes.t.Fatalf("the reflector has no record of guest %d: %v", index, err)
 	}
@@ -321,7 +322,7 @@ func addStaticVTEP(host *namespace, vni, underlayIndex, guestIndex, peerIndex in
 
 func (nodes *gatewayFabric) getDropCount(reason string) uint64 {
 	var detail edge.Status
-	status, err := admin.NewClient(filepath.Join(nodes.directory, "switch1.sock")).GetStatus(nodes.t.Context())
+	status, err := client.NewUnix(filepath.Join(nodes.directory, "switch1.sock")).GetStatus(nodes.t.Context())
 	if err != nil || json.Unmarshal(status.Detail, &detail) != nil {
 		nodes.t.Fatalf("status of switch 1: %v", err)
 	}
@@ -365,7 +366,7 @@ func TestAliasingAndMassWithdrawalOfThirdPartyEthernetSegment(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "gobgpd", "gobgp")
 	nodes := startGatewayFabric(t, "allow: [192.0.2.16/28]"+readExample(t, "# An Ethernet segment"))
-	client, vteps := nodes.addFabricGuest(1, 1), []*namespace{nodes.addUnderlayHost(21), nodes.addUnderlayHost(22)}
+	clientHost, vteps := nodes.addFabricGuest(1, 1), []*namespace{nodes.addUnderlayHost(21), nodes.addUnderlayHost(22)}
 	gobgp := startGoBGP(vteps[0], "192.0.2.21", evpnFamilyOnly)
 	const esi = " esi ARBITRARY 11:22:33:44:55:66:77:88:99"
 	setRoute := func(operation string, index int, route string) {
@@ -390,15 +391,15 @@ func TestAliasingAndMassWithdrawalOfThirdPartyEthernetSegment(t *testing.T) {
 		t.Helper()
 		for _, name := range []string{"switch1", "switch2"} {
 			waitUntil(t, name+" has the next hops "+nextHops, func() bool {
-				segments, _ := admin.ListRacks()(admin.NewClient(filepath.Join(nodes.directory, name+".sock")), t.Context())
+				segments, _ := api.GetEthernetSegments.Call(t.Context(), client.NewUnix(filepath.Join(nodes.directory, name+".sock")), api.RackFilter{})
 				members := segments[len(segments)-1].Members
 				return len(members) == 2 && members[0].IsNextHop == isUsed[0] && members[1].IsNextHop == isUsed[1]
 			})
 		}
 		const flowCount = 64
-		client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
+		clientHost.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
 		before := []int{vteps[0].readCounter("UdpNoPorts"), vteps[1].readCounter("UdpNoPorts")}
-		client.runScript(fmt.Sprintf("for port in $(seq %d); do echo > /dev/udp/192.168.0.2/$port; done", flowCount))
+		clientHost.runScript(fmt.Sprintf("for port in $(seq %d); do echo > /dev/udp/192.168.0.2/$port; done", flowCount))
 		var counts [2]int
 		waitUntil(t, "every flow has arrived", func() bool {
 			counts = [2]int{vteps[0].readCounter("UdpNoPorts") - before[0], vteps[1].readCounter("UdpNoPorts") - before[1]}

@@ -5,6 +5,7 @@ import (
 	"go/parser"
 	"go/token"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,14 +13,16 @@ import (
 )
 
 const (
-	internalDirectory = "../../internal"
-	internalPrefix    = "bilvane.example/evpn/internal/"
+	moduleDirectory = "../.."
+	modulePrefix    = "bilvane.example/evpn/"
+	internalPrefix  = modulePrefix + "internal/"
 )
 
 // layers lists the packages from the bottom up. A package imports only from its own layer or lower
 // ones. A subpackage is in the layer of its parent, unless it is listed itself.
 var layers = [][]string{
-	{"core/fabric", "codec/bgp", "core/tuning", "core/release", "core/testtier"},
+	{"api", "client"},
+	{"codec/bgp", "core/tuning", "core/release", "core/testtier"},
 	{"core/node", "sys/pressure", "config"},
 	protocolPackages,
 	{"sys/driver", "sys/store", "sys/mtls", "sys/pki", "sys/tap", "sys/carrier", "sys/atomicfile", "sys/backup"},
@@ -45,25 +48,41 @@ var protocolPackages = []string{
 }
 
 // deterministicPackages run unchanged in the simulator.
-var deterministicPackages = append([]string{"core/fabric", "core/node", "sys/pressure", "lab/topology", "lab/plan", "lab/workload"}, protocolPackages...)
+var deterministicPackages = append([]string{"api", "api/fabric", "core/node", "sys/pressure", "lab/topology", "lab/plan", "lab/workload"}, protocolPackages...)
 
-// parsePackages returns the files, without tests, of each package under internal/.
+// publicDirectories hold the packages that other modules may import.
+var publicDirectories = []string{"api", "client"}
+
+// parsePackages returns the files, without tests, of each public package and each under internal/, which is not part of its name.
 func parsePackages(t *testing.T) map[string][]*ast.File {
 	t.Helper()
 	packages := map[string][]*ast.File{}
-	err := filepath.WalkDir(internalDirectory, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+	for _, directory := range append([]string{"internal"}, publicDirectories...) {
+		err := fs.WalkDir(os.DirFS(moduleDirectory), directory, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+				return err
+			}
+			file, err := parser.ParseFile(token.NewFileSet(), filepath.Join(moduleDirectory, path), nil, parser.SkipObjectResolution)
+			name := strings.TrimPrefix(filepath.Dir(path), "internal/")
+			packages[name] = append(packages[name], file)
 			return err
+		})
+		if err != nil {
+			t.Fatal(err)
 		}
-		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
-		name := strings.TrimPrefix(filepath.Dir(path), internalDirectory+"/")
-		packages[name] = append(packages[name], file)
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
 	}
 	return packages
+}
+
+func TestPublicPackagesImportOnlyTheStandardLibrary(t *testing.T) {
+	isPublic := func(name string) bool { return slices.Contains(publicDirectories, strings.Split(name, "/")[0]) }
+	for name, files := range parsePackages(t) {
+		for _, path := range listImports(files) {
+			if isPublic(name) && strings.Contains(path, ".") && !isPublic(strings.TrimPrefix(path, modulePrefix)) {
+				t.Errorf("the public package %s imports %s", name, path)
+			}
+		}
+	}
 }
 
 func listImports(files []*ast.File) []string {

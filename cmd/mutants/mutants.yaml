@@ -40,12 +40,12 @@
 
 # Election
 - name: election-prefers-the-lowest-weight
-  file: internal/core/fabric/election.go
+  file: api/fabric/election.go
   old: "return weight > otherWeight ||"
   new: "return weight < otherWeight ||"
   violation: final_mismatches
 - name: election-digest-omits-the-tenant-segment
-  file: internal/core/fabric/election.go
+  file: api/fabric/election.go
   old: "binary.BigEndian.PutUint32(input[:], uint32(vni))"
   new: "binary.BigEndian.PutUint32(input[:], 0)"
   violation: final_mismatches
@@ -85,22 +85,22 @@
 
 # Table merge
 - name: rack-orders-moves-within-67ms
-  file: internal/core/fabric/records.go
+  file: api/fabric/records.go
   old: "return address.Sequence > other.Sequence"
   new: "return cmp.Or(cmp.Compare(address.Sequence>>26, other.Sequence>>26), cmp.Compare(address.Rack, other.Rack), cmp.Compare(address.Sequence, other.Sequence)) > 0"
   violation: stale_overrides
 - name: location-beats-its-own-tombstone
-  file: internal/core/fabric/records.go
+  file: api/fabric/records.go
   old: "return address.IsWithdrawn()\n"
   new: "return !address.IsWithdrawn()\n"
   violation: final_mismatches
 - name: tombstone-beats-a-later-location
-  file: internal/core/fabric/records.go
+  file: api/fabric/records.go
   old: "case address.Sequence != other.Sequence:"
   new: "case address.Sequence != other.Sequence && (!address.IsWithdrawn() || other.IsWithdrawn()):"
   violation: lost_addresses
 - name: attachment-state-beats-its-number
-  file: internal/core/fabric/records.go
+  file: api/fabric/records.go
   old: "cmp.Compare(attachment.Sequence, other.Sequence),"
   new: "cmp.Compare(attachment.State, other.State), cmp.Compare(attachment.Sequence, other.Sequence),"
   violation: late_withdrawals

@@ -9,21 +9,25 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/unixsocket"
+	"bilvane.example/evpn/client"
 )
 
 func newTestServer() *Server {
 	server := NewServer(slog.New(slog.DiscardHandler))
-	GetStatus.Handle(server, func(context.Context, Empty) (Status, error) { return Status{Name: "switch-7"}, nil })
-	SetDrain.Handle(server, func(_ context.Context, request DrainRequest) (DrainResult, error) {
+	Handle(server, api.GetStatus, func(context.Context, api.Empty) (api.Status, error) { return api.Status{Name: "switch-7"}, nil })
+	Handle(server, api.SetDrain, func(_ context.Context, request api.DrainRequest) (api.DrainResult, error) {
 		if request.IsDrained {
-			return DrainResult{}, errors.New("drain refused")
+			return api.DrainResult{}, errors.New("drain refused")
 		}
-		return DrainResult{}, nil
+		return api.DrainResult{}, nil
 	})
 	return server
 }
 
-func startTestServer(t *testing.T, path string) *Client {
+func startTestServer(t *testing.T, path string) *client.Client {
 	t.Helper()
 	server := newTestServer()
 	if err := server.Start(path); err != nil {
@@ -35,7 +39,7 @@ func startTestServer(t *testing.T, path string) *Client {
 			t.Errorf("Close returned %v, and Lstat of the socket %v", err, statErr)
 		}
 	})
-	return NewClient(path)
+	return client.NewUnix(path)
 }
 
 func TestSocketIsPrivateAtAnyPathLength(t *testing.T) {
@@ -51,18 +55,18 @@ func TestSocketIsPrivateAtAnyPathLength(t *testing.T) {
 }
 
 func TestClientReportsErrors(t *testing.T) {
-	client := startTestServer(t, filepath.Join(t.TempDir(), "node.sock"))
-	if _, err := SetDrain.Bind(DrainRequest{})(client, t.Context()); err != nil {
+	nodeClient := startTestServer(t, filepath.Join(t.TempDir(), "node.sock"))
+	if _, err := client.Bind(api.SetDrain, api.DrainRequest{})(nodeClient, t.Context()); err != nil {
 		t.Errorf("SetDrained(false) = %v", err)
 	}
-	if _, err := SetDrain.Bind(DrainRequest{IsDrained: true})(client, t.Context()); err == nil || !strings.HasSuffix(err.Error(), "drain refused") {
+	if _, err := client.Bind(api.SetDrain, api.DrainRequest{IsDrained: true})(nodeClient, t.Context()); err == nil || !strings.HasSuffix(err.Error(), "drain refused") {
 		t.Errorf("SetDrained(true) = %v, expected the handler's error", err)
 	}
-	if _, err := client.GetLinks(t.Context()); !errors.Is(err, ErrUnsupported) {
+	if _, err := nodeClient.GetLinks(t.Context()); !errors.Is(err, client.ErrUnsupported) {
 		t.Errorf("GetLinks = %v, expected ErrUnsupported", err)
 	}
-	for _, body := range []any{"text", map[string]bool{"drain": true}, strings.Repeat("a", 2*maxRequestSize)} {
-		if _, err := client.Post(t.Context(), string(SetDrain), body); err == nil {
+	for _, body := range []any{"text", map[string]bool{"drain": true}, strings.Repeat("a", 2*api.MaxRequestSize)} {
+		if _, err := nodeClient.Post(t.Context(), string(api.SetDrain), body); err == nil {
 			t.Errorf("request body %.20v was accepted", body)
 		}
 	}
@@ -70,7 +74,7 @@ func TestClientReportsErrors(t *testing.T) {
 
 func TestStartReplacesOnlyStaleSocket(t *testing.T) {
 	path, filePath := filepath.Join(t.TempDir(), "node.sock"), filepath.Join(t.TempDir(), "file")
-	stale, err := withShortPath(path, func(shortPath string) (*net.UnixListener, error) {
+	stale, err := unixsocket.WithShortPath(path, func(shortPath string) (*net.UnixListener, error) {
 		return net.ListenUnix("unix", &net.UnixAddr{Name: shortPath})
 	})
 	if err != nil {
@@ -80,13 +84,13 @@ func TestStartReplacesOnlyStaleSocket(t *testing.T) {
 	if err := errors.Join(stale.Close(), os.WriteFile(filePath, nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	client := startTestServer(t, path)
+	nodeClient := startTestServer(t, path)
 	for occupiedPath, expected := range map[string]string{path: "another process", filePath: "not a socket"} {
 		if err := newTestServer().Start(occupiedPath); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Start(%s) = %v, expected %q", occupiedPath, err, expected)
 		}
 	}
-	if _, err := client.GetStatus(t.Context()); err != nil {
+	if _, err := nodeClient.GetStatus(t.Context()); err != nil {
 		t.Errorf("the first server lost its socket: %v", err)
 	}
 }

@@ -9,32 +9,36 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/unixsocket"
+	"bilvane.example/evpn/client"
 )
 
 func TestSlowClientsAreEvictedButRunningHandlerIsNot(t *testing.T) {
 	const excessCount = 100
-	const wait, echo Operation[Empty, Empty] = "/wait", "/echo"
+	const wait, echo api.Operation[api.Empty, api.Empty] = "/wait", "/echo"
 	server, path := NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "admin.sock")
 	started, release, waitResult := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	echo.Handle(server, func(context.Context, Empty) (Empty, error) { return Empty{}, nil })
-	wait.Handle(server, func(context.Context, Empty) (Empty, error) {
+	Handle(server, echo, func(context.Context, api.Empty) (api.Empty, error) { return api.Empty{}, nil })
+	Handle(server, wait, func(context.Context, api.Empty) (api.Empty, error) {
 		close(started)
 		<-release
-		return Empty{}, nil
+		return api.Empty{}, nil
 	})
 	if err := server.Start(path); err != nil {
 		t.Fatal(err)
 	}
 	defer server.Close()
 	go func() {
-		_, err := wait.Call(t.Context(), NewClient(path), Empty{})
+		_, err := wait.Call(t.Context(), client.NewUnix(path), api.Empty{})
 		waitResult <- err
 	}()
 	<-started
 
 	var slowClients []net.Conn
 	for index := range maxConnections + excessCount {
-		connection, err := dialSocket(t.Context(), path)
+		connection, err := unixsocket.Dial(t.Context(), path)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -47,7 +51,7 @@ func TestSlowClientsAreEvictedButRunningHandlerIsNot(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), readTimeout/2)
 	defer cancel()
-	_, err := echo.Call(ctx, NewClient(path), Empty{})
+	_, err := echo.Call(ctx, client.NewUnix(path), api.Empty{})
 	close(release)
 	if err := errors.Join(err, <-waitResult); err != nil {
 		t.Fatal(err)

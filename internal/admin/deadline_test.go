@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"bilvane.example/evpn/client"
 )
 
 // lateContext has a deadline that has passed, although its timer has not fired yet.
@@ -16,7 +18,7 @@ func (lateContext) Deadline() (time.Time, bool) { return time.Unix(1, 0), true }
 func TestRequestPastDeadlineEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	_, err := NewClient(filepath.Join(t.TempDir(), "admin.sock")).GetStatus(lateContext{ctx})
+	_, err := client.NewUnix(filepath.Join(t.TempDir(), "admin.sock")).GetStatus(lateContext{ctx})
 	if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() == nil {
 		t.Errorf("the request returned %v while ctx.Err() was %v, expected both to be the timeout", err, ctx.Err())
 	}

@@ -6,17 +6,20 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 )
 
 func TestWaitingCallsLockOutNoOtherRequest(t *testing.T) {
 	const waitCount = maxConnections + 8
 	server, path := NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "admin.sock")
 	started := make(chan struct{})
-	GetStatus.Handle(server, func(context.Context, Empty) (Status, error) { return Status{}, nil })
-	WaitForVM.Handle(server, func(ctx context.Context, _ WaitRequest) (VMStatus, error) {
+	Handle(server, api.GetStatus, func(context.Context, api.Empty) (api.Status, error) { return api.Status{}, nil })
+	Handle(server, api.WaitForVM, func(ctx context.Context, _ api.WaitRequest) (api.VMStatus, error) {
 		started <- struct{}{}
 		<-ctx.Done()
-		return VMStatus{}, nil
+		return api.VMStatus{}, nil
 	})
 	if err := server.Start(path); err != nil {
 		t.Fatal(err)
@@ -28,14 +31,14 @@ func TestWaitingCallsLockOutNoOtherRequest(t *testing.T) {
 	defer cancel()
 	for index := range waitCount {
 		// The call ends with ctx.
-		group.Go(func() { _, _ = WaitForVM.Call(ctx, NewClient(path), WaitRequest{}) })
+		group.Go(func() { _, _ = api.WaitForVM.Call(ctx, client.NewUnix(path), api.WaitRequest{}) })
 		select {
 		case <-started:
 		case <-ctx.Done():
 			t.Fatalf("only %d of %d calls have started", index, waitCount)
 		}
 	}
-	if _, err := NewClient(path).GetStatus(ctx); err != nil {
+	if _, err := client.NewUnix(path).GetStatus(ctx); err != nil {
 		t.Error(err)
 	}
 }

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -9,8 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/sys/pki"
 )
 
@@ -20,9 +19,9 @@ const handshakeTimeout = 10 * time.Second
 // isReadOnly reports whether a reader may call path. A new operation needs an operator until it is listed.
 func isReadOnly(path string) bool {
 	switch path {
-	case "/healthz", "/readyz", string(GetStatus), string(GetPeers), string(GetEthernetSegments), string(GetAddress), string(GetLinks),
-		string(ListAddresses), string(ListBindings), string(ListTenantSegments), string(ListChanges), string(ListElections),
-		string(ListBFDSessions), string(ListDuplicates), string(ListDepartures), string(TracePacket), string(SelectIngress), string(ListVMs), string(WaitForVM):
+	case "/healthz", "/readyz", string(api.GetStatus), string(api.GetPeers), string(api.GetEthernetSegments), string(api.GetAddress), string(api.GetLinks),
+		string(api.ListAddresses), string(api.ListBindings), string(api.ListTenantSegments), string(api.ListChanges), string(api.ListElections),
+		string(api.ListBFDSessions), string(api.ListDuplicates), string(api.ListDepartures), string(api.TracePacket), string(api.SelectIngress), string(api.ListVMs), string(api.WaitForVM):
 		return true
 	}
 	return false
@@ -55,25 +54,9 @@ func (server *Server) serveUser(writer http.ResponseWriter, request *http.Reques
 	case user.Access != pki.AccessOperator:
 		http.Error(writer, fmt.Sprintf("the certificate of %v is read-only: expected that of an operator", user), http.StatusForbidden)
 		return
-	case path != string(ReadCapture):
+	case path != string(api.ReadCapture):
 		// A capture repeats its request 20 times a second.
 		server.logger.Info("admin request", "path", path, "user", user.Name, "remote", request.RemoteAddr)
 	}
 	server.mux.ServeHTTP(writer, request)
-}
-
-// NewNetworkClient returns a client of the node that serves the admin API at address. A call fails unless
-// the node's certificate is that of expected.
-func NewNetworkClient(address fabric.Endpoint, expected node.Identity, credentials *pki.Credentials) *Client {
-	return newClient("admin API at "+address.String(), func(ctx context.Context) (net.Conn, error) {
-		dialer := tls.Dialer{Config: credentials.Reload().Clone()}
-		dialer.Config.VerifyConnection = func(state tls.ConnectionState) error {
-			identity, err := pki.ParseIdentity(state.PeerCertificates[0])
-			if err == nil && identity != expected {
-				err = fmt.Errorf("the certificate is of %v, expected %v", identity, expected)
-			}
-			return err
-		}
-		return dialer.DialContext(ctx, "tcp4", address.String())
-	})
 }

@@ -8,7 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/sys/pki"
 )
@@ -42,9 +44,9 @@ func TestNetworkAccessFollowsTheCertificate(t *testing.T) {
 		{"node", own, self, "expected OU=operator", "expected OU=operator"},
 		{"another server", openUser(pki.AccessOperator), node.Identity{Role: node.CertifiedReflector, RouterID: self.RouterID}, "is of switch", "is of switch"},
 	} {
-		client := NewNetworkClient(address, test.expected, test.credentials)
-		_, statusErr := client.GetStatus(t.Context())
-		_, drainErr := SetDrain.Call(t.Context(), client, DrainRequest{})
+		nodeClient := client.NewTLS(client.Target{Address: address, Role: api.Role(test.expected.Role), RouterID: test.expected.RouterID}, test.credentials.Reload)
+		_, statusErr := nodeClient.GetStatus(t.Context())
+		_, drainErr := api.SetDrain.Call(t.Context(), nodeClient, api.DrainRequest{})
 		if !strings.Contains(fmt.Sprint(statusErr), test.statusError) || !strings.Contains(fmt.Sprint(drainErr), test.drainError) {
 			t.Errorf("%s: the errors are %v and %v, expected %q and %q", test.name, statusErr, drainErr, test.statusError, test.drainError)
 		}

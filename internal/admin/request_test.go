@@ -6,7 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func TestIncompleteKeyIsRefused(t *testing.T) {
@@ -17,7 +18,7 @@ func TestIncompleteKeyIsRefused(t *testing.T) {
 		`{"vni": 100, "mac": "02:00:00:00:00:01"}`: http.StatusOK,
 	} {
 		recorder := httptest.NewRecorder()
-		readRequest[fabric.Key](recorder, httptest.NewRequest(http.MethodPost, string(ListChanges), strings.NewReader(body)), maxRequestSize)
+		readRequest[fabric.Key](recorder, httptest.NewRequest(http.MethodPost, string(api.ListChanges), strings.NewReader(body)), api.MaxRequestSize)
 		if recorder.Code != expectedCode {
 			t.Errorf("the body %s gets status %d, expected %d", body, recorder.Code, expectedCode)
 		}

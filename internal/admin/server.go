@@ -1,3 +1,4 @@
+// Package admin serves the operations of package api: JSON over HTTP on a Unix socket or with mutual TLS.
 package admin
 
 import (
@@ -15,13 +16,13 @@ import (
 	"sync"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const (
-	maxRequestSize = 64 << 10
-	readTimeout    = time.Minute
-	finishTimeout  = time.Second
+	readTimeout   = time.Minute
+	finishTimeout = time.Second
 )
 
 // Server serves the operations that were registered with Handle. It runs no timer while idle.
@@ -71,7 +72,7 @@ func readRequest[Request any](writer http.ResponseWriter, httpRequest *http.Requ
 		if err == nil && (request.VNI == 0 || request.MAC == 0) {
 			err = errors.New("vni and mac are required, and must not be zero")
 		}
-	case Empty, RackFilter, VMFilter, BackupRequest:
+	case api.Empty, api.RackFilter, api.VMFilter, api.BackupRequest:
 		if errors.Is(err, io.EOF) {
 			err = nil
 		}
@@ -83,9 +84,9 @@ func readRequest[Request any](writer http.ResponseWriter, httpRequest *http.Requ
 }
 
 // Handle registers handler for operation. Handlers run concurrently.
-func (operation Operation[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
-	sizeLimit := int64(maxRequestSize)
-	if string(operation) == string(InstallConfig) {
+func Handle[Request, Response any](server *Server, operation api.Operation[Request, Response], handler func(context.Context, Request) (Response, error)) {
+	sizeLimit := int64(api.MaxRequestSize)
+	if string(operation) == string(api.InstallConfig) {
 		sizeLimit = maxInstallSize
 	}
 	server.mux.HandleFunc("POST "+string(operation), func(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -96,7 +97,7 @@ func (operation Operation[Request, Response]) Handle(server *Server, handler fun
 		var response Response
 		var err error
 		callHandler := func() { response, err = handler(attachUserAgent(httpRequest), request) }
-		if string(operation) != string(WaitForVM) {
+		if string(operation) != string(api.WaitForVM) {
 			runHandler(httpRequest.Context(), callHandler)
 		} else if limitErr := runLongPoll(httpRequest.Context(), callHandler); limitErr != nil {
 			http.Error(writer, limitErr.Error(), http.StatusServiceUnavailable)
@@ -164,4 +165,18 @@ func (server *Server) FinishRequests() {
 // Close removes the socket of a started server and aborts the requests in progress.
 func (server *Server) Close() error {
 	return errors.Join(os.Remove(server.socketPath), server.stopSocket())
+}
+
+// maxInstallSize holds the file of a reflector with config.MaxListLength switches, or of racks with 200,000 VMs.
+const maxInstallSize = 32 << 20
+
+// HandleHealth serves GET path with status 200 while check returns nil, and 503 otherwise.
+func (server *Server) HandleHealth(path string, check func() error) {
+	server.mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	})
 }

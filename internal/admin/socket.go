@@ -3,37 +3,14 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"bilvane.example/evpn/api/unixsocket"
 )
-
-// maxSocketPathLength is the size of sockaddr_un.sun_path without its terminator.
-const maxSocketPathLength = 107
-
-// withShortPath calls use with a name for path that fits in a socket address. A longer path is
-// reached through a descriptor of its directory.
-func withShortPath[Result any](path string, use func(shortPath string) (Result, error)) (Result, error) {
-	if len(path) <= maxSocketPathLength {
-		return use(path)
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		var none Result
-		return none, err
-	}
-	defer directory.Close()
-	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), filepath.Base(path)))
-}
-
-func dialSocket(ctx context.Context, path string) (net.Conn, error) {
-	return withShortPath(path, func(shortPath string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", shortPath)
-	})
-}
 
 // listenSocket creates a socket that only its owner can use. The caller removes path.
 func listenSocket(path string) (net.Listener, error) {
@@ -49,7 +26,7 @@ func listenSocket(path string) (net.Listener, error) {
 		err := socket.Control(func(descriptor uintptr) { chmodErr = syscall.Fchmod(int(descriptor), 0o600) })
 		return errors.Join(err, chmodErr)
 	}}
-	listener, err := withShortPath(path, func(shortPath string) (net.Listener, error) {
+	listener, err := unixsocket.WithShortPath(path, func(shortPath string) (net.Listener, error) {
 		return listenConfig.Listen(context.Background(), "unix", shortPath)
 	})
 	if err != nil {
@@ -71,7 +48,7 @@ func removeStaleSocket(path string) error {
 	if info.Mode().Type() != fs.ModeSocket {
 		return errors.New("the path exists and is not a socket")
 	}
-	connection, err := dialSocket(context.Background(), path)
+	connection, err := unixsocket.Dial(context.Background(), path)
 	if err == nil {
 		connection.Close()
 		return errors.New("another process is listening on it")

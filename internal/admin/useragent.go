@@ -6,12 +6,8 @@ import (
 	"strings"
 )
 
-const (
-	// userAgent is sent by Client. A header, unlike a key of the request, is ignored by every release.
-	userAgent = "evpn"
-	// defaultUserAgentPrefix is that of net/http, which the command line of 0.3 sends.
-	defaultUserAgentPrefix = "Go-http-client/"
-)
+// defaultUserAgentPrefix is that of net/http, which the command line of 0.3 sends. Package client sends another.
+const defaultUserAgentPrefix = "Go-http-client/"
 
 type userAgentKey struct{}
 

@@ -9,11 +9,11 @@ import (
 	"log/slog"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
 )
 
@@ -41,28 +41,28 @@ type Agent struct {
 	locks   vmLocks
 	// attachments holds the VMs that the API has attached, and detachments those of which a restart must know that
 	// they have left. No VM is in both.
-	attachments map[admin.VMName]*attachment
-	detachments map[admin.VMName]*detachment
+	attachments map[api.VMName]*attachment
+	detachments map[api.VMName]*detachment
 	// configured holds the entries of vms, which the rack hosts without an attachment.
-	configured map[admin.VMName]config.VM
+	configured map[api.VMName]config.VM
 	// stopWorkers ends watchVMs, and waits for that.
 	stopWorkers func()
 }
 
 // RegisterHandlers serves the VM operations of the admin API.
 func (agent *Agent) RegisterHandlers(server *admin.Server) {
-	admin.AttachVM.Handle(server, agent.AttachVM)
-	admin.DetachVM.Handle(server, agent.DetachVM)
-	admin.UpdateVM.Handle(server, agent.UpdateVM)
-	admin.ActivateVM.Handle(server, agent.ActivateVM)
-	admin.PrepareDeparture.Handle(server, agent.PrepareDeparture)
-	admin.PauseVM.Handle(server, agent.PauseVM)
-	admin.BeginMigration.Handle(server, agent.BeginMigration)
-	admin.CommitMigration.Handle(server, agent.CommitMigration)
-	admin.AbortMigration.Handle(server, agent.AbortMigration)
-	admin.ListProbeTargets.Handle(server, agent.ListProbeTargets)
-	admin.WaitForVM.Handle(server, agent.WaitForVM)
-	admin.ListVMs.Handle(server, agent.ListVMs)
+	admin.Handle(server, api.AttachVM, agent.AttachVM)
+	admin.Handle(server, api.DetachVM, agent.DetachVM)
+	admin.Handle(server, api.UpdateVM, agent.UpdateVM)
+	admin.Handle(server, api.ActivateVM, agent.ActivateVM)
+	admin.Handle(server, api.PrepareDeparture, agent.PrepareDeparture)
+	admin.Handle(server, api.PauseVM, agent.PauseVM)
+	admin.Handle(server, api.BeginMigration, agent.BeginMigration)
+	admin.Handle(server, api.CommitMigration, agent.CommitMigration)
+	admin.Handle(server, api.AbortMigration, agent.AbortMigration)
+	admin.Handle(server, api.ListProbeTargets, agent.ListProbeTargets)
+	admin.Handle(server, api.WaitForVM, agent.WaitForVM)
+	admin.Handle(server, api.ListVMs, agent.ListVMs)
 }
 
 // callOnLoop returns the results of function, or the error of a loop that has stopped.
@@ -75,7 +75,7 @@ func callOnLoop[Result any](loop Loop, function func(now fabric.Instant) (Result
 type vmSnapshot struct {
 	// hostErr is why the rack does not host the VM. If it is nil, state and saved are valid.
 	hostErr      error
-	state        node.VMState
+	state        api.VMState
 	saved        savedVM
 	attached     *attachment
 	detached     *detachment
@@ -83,7 +83,7 @@ type vmSnapshot struct {
 }
 
 // takeSnapshot runs on the loop, or while that does not run.
-func (agent *Agent) takeSnapshot(name admin.VMName) vmSnapshot {
+func (agent *Agent) takeSnapshot(name api.VMName) vmSnapshot {
 	snapshot := vmSnapshot{attached: agent.attachments[name], detached: agent.detachments[name]}
 	_, snapshot.isConfigured = agent.configured[name]
 	status, err := agent.host.GetVM(name.Rack, name.GetKey())
@@ -112,34 +112,34 @@ func (agent *Agent) takeSnapshot(name admin.VMName) vmSnapshot {
 }
 
 // inspectVM needs the VM's lock. It checks the device first, so that the state does not lag behind it.
-func (agent *Agent) inspectVM(name admin.VMName) (vmSnapshot, error) {
+func (agent *Agent) inspectVM(name api.VMName) (vmSnapshot, error) {
 	takeSnapshot := func(fabric.Instant) (vmSnapshot, error) { return agent.takeSnapshot(name), nil }
 	snapshot, err := callOnLoop(agent.loop, takeSnapshot)
-	if err != nil || snapshot.attached == nil || agent.verifyDevice(snapshot.attached, snapshot.state == node.VMFailed) {
+	if err != nil || snapshot.attached == nil || agent.verifyDevice(snapshot.attached, snapshot.state == api.VMFailed) {
 		return snapshot, err
 	}
 	return callOnLoop(agent.loop, takeSnapshot)
 }
 
 // inspectHostedVM is inspectVM for a VM that the rack must host.
-func (agent *Agent) inspectHostedVM(name admin.VMName) (vmSnapshot, error) {
+func (agent *Agent) inspectHostedVM(name api.VMName) (vmSnapshot, error) {
 	snapshot, err := agent.inspectVM(name)
 	return snapshot, cmp.Or(err, snapshot.hostErr)
 }
 
-func wrapVMError(name admin.VMName, err error) error {
+func wrapVMError(name api.VMName, err error) error {
 	return fmt.Errorf("VM %v of VNI %d in rack %d: %w", name.MAC, name.VNI, name.Rack, err)
 }
 
-// DetachVM serves admin.DetachVM.
-func (agent *Agent) DetachVM(_ context.Context, request admin.DetachRequest) (admin.VM, error) {
+// DetachVM serves api.DetachVM.
+func (agent *Agent) DetachVM(_ context.Context, request api.DetachRequest) (api.VM, error) {
 	if request.IsMigration && request.ShouldReturnToHost {
-		return admin.VM{}, errors.New("expected either migration or return_to_host, not both")
+		return api.VM{}, errors.New("expected either migration or return_to_host, not both")
 	}
 	defer agent.locks.lockVM(request.VMName)()
 	snapshot, err := agent.inspectHostedVM(request.VMName)
 	if err != nil {
-		return admin.VM{}, err
+		return api.VM{}, err
 	}
 	if request.IsMigration {
 		return snapshot.saved.getNextLocationEpoch(), agent.leaveRack(&snapshot, nil, false)
@@ -160,21 +160,21 @@ func (agent *Agent) DetachVM(_ context.Context, request admin.DetachRequest) (ad
 	return vm, err
 }
 
-// ActivateVM serves admin.ActivateVM.
-func (agent *Agent) ActivateVM(_ context.Context, name admin.VMName) (admin.VM, error) {
+// ActivateVM serves api.ActivateVM.
+func (agent *Agent) ActivateVM(_ context.Context, name api.VMName) (api.VM, error) {
 	defer agent.locks.lockVM(name)()
 	if _, err := agent.inspectHostedVM(name); err != nil {
-		return admin.VM{}, err
+		return api.VM{}, err
 	}
 	if err := agent.saveActivation(name); err != nil {
-		return admin.VM{}, err
+		return api.VM{}, err
 	}
 	return agent.changeVM(name, agent.host.ActivateVM)
 }
 
 // changeVM needs the VM's lock. It follows saveInAdvance, calls change on the loop, and returns the VM as it is then.
-func (agent *Agent) changeVM(name admin.VMName, change func(fabric.Instant, fabric.RackID, fabric.Key) error) (admin.VM, error) {
-	var vm admin.VM
+func (agent *Agent) changeVM(name api.VMName, change func(fabric.Instant, fabric.RackID, fabric.Key) error) (api.VM, error) {
+	var vm api.VM
 	err := agent.applyChange(name, func(now fabric.Instant) error {
 		err := change(now, name.Rack, name.GetKey())
 		vm = agent.takeSnapshot(name).saved.VM
@@ -186,10 +186,10 @@ func (agent *Agent) changeVM(name admin.VMName, change func(fabric.Instant, fabr
 }
 
 // describeVM runs on the loop.
-func (agent *Agent) describeVM(status *rack.VMStatus) admin.VMStatus {
-	result := admin.VMStatus{State: status.State, Cause: status.Refusal, Drops: status.Drops, VM: admin.VM{
+func (agent *Agent) describeVM(status *rack.VMStatus) api.VMStatus {
+	result := api.VMStatus{State: status.State, Cause: status.Refusal, Drops: status.Drops, VM: api.VM{
 		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP,
-		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == node.VMInactive,
+		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == api.VMInactive,
 	}}
 	result.SetMACs(status.MACs, status.VirtualMACs)
 	if attached := agent.attachments[result.GetName()]; attached != nil {
@@ -201,9 +201,9 @@ func (agent *Agent) describeVM(status *rack.VMStatus) admin.VMStatus {
 }
 
 // ListVMs saves each state before it reports it. It reports one that cannot be saved too, because that is logged.
-func (agent *Agent) ListVMs(ctx context.Context, filter admin.VMFilter) ([]admin.VMStatus, error) {
-	list, err := callOnLoop(agent.loop, func(fabric.Instant) ([]admin.VMStatus, error) {
-		list := []admin.VMStatus{}
+func (agent *Agent) ListVMs(ctx context.Context, filter api.VMFilter) ([]api.VMStatus, error) {
+	list, err := callOnLoop(agent.loop, func(fabric.Instant) ([]api.VMStatus, error) {
+		list := []api.VMStatus{}
 		for _, status := range agent.host.ListVMs(func(id fabric.RackID, key fabric.Key) bool {
 			return cmp.Or(filter.Rack, id) == id && cmp.Or(filter.VNI, key.VNI) == key.VNI && cmp.Or(filter.MAC, key.MAC) == key.MAC
 		}) {
@@ -223,16 +223,16 @@ func (agent *Agent) ListVMs(ctx context.Context, filter admin.VMFilter) ([]admin
 }
 
 // WaitForVM returns the VM's last state, also after the timeout.
-func (agent *Agent) WaitForVM(ctx context.Context, request admin.WaitRequest) (admin.VMStatus, error) {
-	if request.TimeoutSeconds < 0 || request.TimeoutSeconds > admin.MaxWaitSeconds {
-		return admin.VMStatus{}, fmt.Errorf("timeout_s is %v, expected 0 to %d", request.TimeoutSeconds, admin.MaxWaitSeconds)
+func (agent *Agent) WaitForVM(ctx context.Context, request api.WaitRequest) (api.VMStatus, error) {
+	if request.TimeoutSeconds < 0 || request.TimeoutSeconds > api.MaxWaitSeconds {
+		return api.VMStatus{}, fmt.Errorf("timeout_s is %v, expected 0 to %d", request.TimeoutSeconds, api.MaxWaitSeconds)
 	}
-	var result admin.VMStatus
-	timeout := time.Duration(cmp.Or(request.TimeoutSeconds, admin.DefaultWaitSeconds) * float64(time.Second))
+	var result api.VMStatus
+	timeout := time.Duration(cmp.Or(request.TimeoutSeconds, api.DefaultWaitSeconds) * float64(time.Second))
 	if err := agent.pollLoop(ctx, time.Now().Add(timeout), func(fabric.Instant) (bool, error) {
 		status, err := agent.host.GetVM(request.Rack, request.GetKey())
 		result = agent.describeVM(&status)
-		return status.State == node.VMDurable || status.State == node.VMRefused || status.State == node.VMFailed, err
+		return status.State == api.VMDurable || status.State == api.VMRefused || status.State == api.VMFailed, err
 	}); err != nil {
 		return result, err
 	}
@@ -242,9 +242,9 @@ func (agent *Agent) WaitForVM(ctx context.Context, request admin.WaitRequest) (a
 	}
 	defer unlock()
 	// The device may have been deleted since its last check.
-	if snapshot, err := agent.inspectVM(request.VMName); err == nil && snapshot.state == node.VMFailed {
+	if snapshot, err := agent.inspectVM(request.VMName); err == nil && snapshot.state == api.VMFailed {
 		result = snapshot.saved.VMStatus
-		result.State = node.VMFailed
+		result.State = api.VMFailed
 	}
 	return result, agent.saveChange(request.VMName)
 }

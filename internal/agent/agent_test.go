@@ -10,19 +10,18 @@ import (
 	"testing/synctest"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/agent/agenttest"
 	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 
-const stateAbsent node.VMState = ""
+const stateAbsent api.VMState = ""
 
 // testMachine runs the agent of rack 1, whose switch does not answer.
 type testMachine struct {
@@ -105,18 +104,18 @@ func callAgent[Request, Response any](machine *testMachine, method func(*agent.A
 	return <-result
 }
 
-func newVM(index int) admin.VM {
-	return admin.VM{Rack: 1, VNI: 100, MAC: 2<<40 | fabric.MAC(index), IP: fabric.IPv4(0xc0a80000 + index), IsManaged: true}
+func newVM(index int) api.VM {
+	return api.VM{Rack: 1, VNI: 100, MAC: 2<<40 | fabric.MAC(index), IP: fabric.IPv4(0xc0a80000 + index), IsManaged: true}
 }
 
-func (machine *testMachine) configureVMs(vms ...admin.VM) {
+func (machine *testMachine) configureVMs(vms ...api.VM) {
 	machine.settings.Racks[0].VMs = nil
 	for _, vm := range vms {
 		machine.settings.Racks[0].VMs = append(machine.settings.Racks[0].VMs, config.VM{VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged})
 	}
 }
 
-func (machine *testMachine) expectState(vm admin.VM, expected node.VMState) rack.VMStatus {
+func (machine *testMachine) expectState(vm api.VM, expected api.VMState) rack.VMStatus {
 	machine.t.Helper()
 	status, _ := machine.host.GetVM(vm.Rack, vm.GetName().GetKey())
 	if status.State != expected {
@@ -131,18 +130,18 @@ func TestPowerLossKeepsEachConfirmedCall(t *testing.T) {
 		guest.TAP = "tap0"
 		device := machine.devices.CreateDevice(guest.TAP, func([]byte) {})
 		machine.restartProcess()
-		for _, vm := range []admin.VM{kept, deleted, guest} {
+		for _, vm := range []api.VM{kept, deleted, guest} {
 			machine.requireNoError(callAgent(machine, (*agent.Agent).AttachVM, vm))
 		}
-		before := machine.expectState(kept, node.VMPending)
-		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, admin.DetachRequest{VMName: deleted.GetName()}))
+		before := machine.expectState(kept, api.VMPending)
+		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, api.DetachRequest{VMName: deleted.GetName()}))
 		machine.killProcess()
 		machine.disk.LosePower(rand.New(rand.NewPCG(1, 1)))
 		device.Delete()
 		machine.restartProcess()
 		machine.expectState(deleted, stateAbsent)
-		machine.expectState(guest, node.VMFailed)
-		if after := machine.expectState(kept, node.VMPending); after.Sequence != before.Sequence || !machine.host.IsDeletionPending(1, deleted.GetName().GetKey()) {
+		machine.expectState(guest, api.VMFailed)
+		if after := machine.expectState(kept, api.VMPending); after.Sequence != before.Sequence || !machine.host.IsDeletionPending(1, deleted.GetName().GetKey()) {
 			t.Errorf("the sequence number is %d, expected %d and the withdrawal of %v", after.Sequence, before.Sequence, deleted.MAC)
 		}
 	})
@@ -160,7 +159,7 @@ func TestCallOnFaultyDiskChangesNothing(t *testing.T) {
 				machine.disk.SetFault(fault, 0)
 				startedAt := time.Now()
 				for name, err := range map[string]error{
-					"detach":   callAgent(machine, (*agent.Agent).DetachVM, admin.DetachRequest{VMName: active.GetName()}),
+					"detach":   callAgent(machine, (*agent.Agent).DetachVM, api.DetachRequest{VMName: active.GetName()}),
 					"activate": callAgent(machine, (*agent.Agent).ActivateVM, inactive.GetName()),
 					"attach":   callAgent(machine, (*agent.Agent).AttachVM, added),
 				} {
@@ -169,8 +168,8 @@ func TestCallOnFaultyDiskChangesNothing(t *testing.T) {
 					}
 				}
 				for range 2 {
-					machine.expectState(active, node.VMPending)
-					machine.expectState(inactive, node.VMInactive)
+					machine.expectState(active, api.VMPending)
+					machine.expectState(inactive, api.VMInactive)
 					machine.expectState(added, stateAbsent)
 					machine.restartProcess()
 				}
@@ -193,15 +192,15 @@ func TestStalledDiskDelaysNoGuestAndNoDeviceCheck(t *testing.T) {
 		machine.disk.SetFault(agenttest.Frozen, 0)
 		device.SendFrame(machine.getNow(), packet.AppendRARP(nil, arriving.MAC))
 		machine.runFor(300 * time.Millisecond)
-		machine.expectState(arriving, node.VMPending)
+		machine.expectState(arriving, api.VMPending)
 		// Only the periodic check notices a replacement.
 		machine.devices.CreateDevice(crashing.TAP, func([]byte) {})
 		machine.runFor(vmstore.Timeout + time.Second)
-		machine.expectState(crashing, node.VMFailed)
+		machine.expectState(crashing, api.VMFailed)
 		machine.disk.SetFault(agenttest.Healthy, 0)
 		machine.runFor(time.Second)
 		machine.restartProcess()
-		machine.expectState(arriving, node.VMPending)
+		machine.expectState(arriving, api.VMPending)
 	})
 }
 
@@ -226,30 +225,30 @@ func TestExitOnStalledDiskTakesOneTimeout(t *testing.T) {
 func TestEntryOfVMsIsImportedWhenItAppears(t *testing.T) {
 	runWithMachine(t, func(machine *testMachine) {
 		staying, leaving, later := newVM(1), newVM(2), newVM(3)
-		restartWith := func(vms ...admin.VM) {
+		restartWith := func(vms ...api.VM) {
 			machine.runFor(time.Second)
 			machine.configureVMs(vms...)
 			machine.restartProcess()
 		}
 		machine.configureVMs(staying, leaving)
 		machine.restartProcess()
-		first := machine.expectState(staying, node.VMPending)
+		first := machine.expectState(staying, api.VMPending)
 		// A crash right after the start keeps the location epoch.
 		machine.killProcess()
 		time.Sleep(time.Second)
 		machine.restartProcess()
-		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, admin.DetachRequest{VMName: leaving.GetName(), IsMigration: true}))
+		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, api.DetachRequest{VMName: leaving.GetName(), IsMigration: true}))
 		restartWith(staying, leaving, later)
 		machine.expectState(leaving, stateAbsent)
-		machine.expectState(later, node.VMPending)
-		if sequence := machine.expectState(staying, node.VMPending).Sequence; sequence != first.Sequence {
+		machine.expectState(later, api.VMPending)
+		if sequence := machine.expectState(staying, api.VMPending).Sequence; sequence != first.Sequence {
 			t.Errorf("the sequence number is %d, expected %d", sequence, first.Sequence)
 		}
 		restartWith()
 		machine.expectState(staying, stateAbsent)
 		restartWith(staying, leaving)
-		machine.expectState(leaving, node.VMPending)
-		if sequence := machine.expectState(staying, node.VMPending).Sequence; sequence <= first.Sequence {
+		machine.expectState(leaving, api.VMPending)
+		if sequence := machine.expectState(staying, api.VMPending).Sequence; sequence <= first.Sequence {
 			t.Errorf("the sequence number of the new location epoch is %d, expected one above %d", sequence, first.Sequence)
 		}
 	})
@@ -277,13 +276,13 @@ func TestRenamingIsRefusedOnlyWhileTheStoreIsNeeded(t *testing.T) {
 		expectRefusal(rename, true)
 		expectRefusal(func(next *config.RackHost) { next.Admin = "new" }, false)
 		expectRefusal(func(next *config.RackHost) { next.DataDir = "new" }, false)
-		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, admin.DetachRequest{VMName: attached.GetName(), IsMigration: true}))
+		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, api.DetachRequest{VMName: attached.GetName(), IsMigration: true}))
 		expectRefusal(rename, false)
-		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, admin.DetachRequest{VMName: configured.GetName(), IsMigration: true}))
+		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, api.DetachRequest{VMName: configured.GetName(), IsMigration: true}))
 		expectRefusal(rename, true)
 		expectRefusal(func(next *config.RackHost) { rename(next); next.Racks = []config.Rack{{ID: 1}} }, false)
 		machine.requireNoError(callAgent(machine, (*agent.Agent).AttachVM, attached))
-		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, admin.DetachRequest{VMName: attached.GetName()}))
+		machine.requireNoError(callAgent(machine, (*agent.Agent).DetachVM, api.DetachRequest{VMName: attached.GetName()}))
 		expectRefusal(func(next *config.RackHost) { rename(next); next.Racks = []config.Rack{{ID: 1}} }, true)
 	})
 }

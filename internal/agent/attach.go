@@ -9,12 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/codec/portpolicy"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/tap"
 )
@@ -22,16 +19,16 @@ import (
 // admissionTimeout bounds the wait of an attach for a switch that does not answer.
 const admissionTimeout = 500 * time.Millisecond
 
-// attachRequest is one call of admin.AttachVM.
+// attachRequest is one call of api.AttachVM.
 type attachRequest struct {
-	admin.VM
+	api.VM
 	// device describes the VM's device, unless deviceErr is set. A repeated request does not need it.
 	device            tap.Description
 	deviceErr         error
 	admissionDeadline time.Time
 }
 
-func validateVM(vm *admin.VM) error {
+func validateVM(vm *api.VM) error {
 	hasDevice := hasDevice(vm)
 	switch {
 	case vm.Sequence != 0 && !vm.IsManaged:
@@ -48,7 +45,7 @@ func validateVM(vm *admin.VM) error {
 	return nil
 }
 
-func newArrival(vm *admin.VM) rack.Arrival {
+func newArrival(vm *api.VM) rack.Arrival {
 	listed, learned := vm.SplitMACs()
 	return rack.Arrival{
 		VM: config.VM{VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged}, IsMigration: vm.IsMigration, Sequence: vm.Sequence, MACs: listed,
@@ -56,12 +53,12 @@ func newArrival(vm *admin.VM) rack.Arrival {
 	}
 }
 
-func newRefusalError(vm *admin.VM, refusal string) error {
+func newRefusalError(vm *api.VM, refusal string) error {
 	return fmt.Errorf("VM %v is refused: %s", vm.MAC, refusal)
 }
 
-// AttachVM serves admin.AttachVM.
-func (agent *Agent) AttachVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
+// AttachVM serves api.AttachVM.
+func (agent *Agent) AttachVM(ctx context.Context, vm api.VM) (api.VM, error) {
 	if err := cmp.Or(validateVM(&vm), completeReservedMACs(&vm)); err != nil {
 		return vm, err
 	}
@@ -135,7 +132,7 @@ func (agent *Agent) addOrRepeat(ctx context.Context, request *attachRequest) (re
 		return nil, err
 	}
 	// A replacement keeps the open device, whatever its guest has done to the MTU.
-	keepsDevice := previous.attached != nil && previous.state != node.VMFailed
+	keepsDevice := previous.attached != nil && previous.state != api.VMFailed
 	if err := agent.validateRequest(request, &previous, keepsDevice); err != nil {
 		return nil, err
 	}
@@ -151,7 +148,7 @@ func (agent *Agent) addOrRepeat(ctx context.Context, request *attachRequest) (re
 	case request.IsInactive:
 	case !request.IsMigration:
 		err = agent.checkAdmission(ctx, request)
-	case previous.state == node.VMInactive && request.Sequence != 0 && request.Sequence < previous.saved.Sequence:
+	case previous.state == api.VMInactive && request.Sequence != 0 && request.Sequence < previous.saved.Sequence:
 		err = agent.checkLaterLocationEpoch(ctx, request)
 	}
 	if err != nil {
@@ -175,8 +172,8 @@ func (agent *Agent) addOrRepeat(ctx context.Context, request *attachRequest) (re
 }
 
 // updateProbeTargets needs the VM's lock. The guest of an inactive port still runs at its source, where it may get further IPs.
-func (agent *Agent) updateProbeTargets(previous *vmSnapshot, targets []packet.ProbeTarget) error {
-	if previous.state != node.VMInactive || !hasDevice(&previous.saved.VM) || len(targets) == 0 || slices.Equal(targets, previous.saved.GuestTargets) {
+func (agent *Agent) updateProbeTargets(previous *vmSnapshot, targets []api.ProbeTarget) error {
+	if previous.state != api.VMInactive || !hasDevice(&previous.saved.VM) || len(targets) == 0 || slices.Equal(targets, previous.saved.GuestTargets) {
 		return nil
 	}
 	name, saved := previous.saved.GetName(), previous.saved
@@ -197,19 +194,19 @@ func (agent *Agent) validateRequest(request *attachRequest, previous *vmSnapshot
 	case !keepsDevice && request.deviceErr != nil:
 		return request.deviceErr
 	}
-	_, err := callOnLoop(agent.loop, func(now fabric.Instant) (admin.Empty, error) {
+	_, err := callOnLoop(agent.loop, func(now fabric.Instant) (api.Empty, error) {
 		arrival := newArrival(&request.VM)
 		if err := agent.host.ValidateArrival(now, &arrival); err != nil {
-			return admin.Empty{}, wrapVMError(request.GetName(), err)
+			return api.Empty{}, wrapVMError(request.GetName(), err)
 		}
 		if keepsDevice {
-			return admin.Empty{}, nil
+			return api.Empty{}, nil
 		}
 		if owner := agent.findDeviceOwner(request.device.Identity); owner != nil && getLocation(&owner.origin.VM).IsInterface != (request.Interface != "") {
 			// The kernel refuses only a second use of the same kind.
-			return admin.Empty{}, fmt.Errorf("%v: VM %v is attached to it", getLocation(&request.VM), owner.origin.MAC)
+			return api.Empty{}, fmt.Errorf("%v: VM %v is attached to it", getLocation(&request.VM), owner.origin.MAC)
 		}
-		return admin.Empty{}, agent.host.CheckPortMTU(getLocation(&request.VM).Name, request.device.MTU)
+		return api.Empty{}, agent.host.CheckPortMTU(getLocation(&request.VM).Name, request.device.MTU)
 	})
 	return err
 }
@@ -224,20 +221,20 @@ func compareRequest(previous *vmSnapshot, request *attachRequest) (isRepeat bool
 		return false, wrapVMError(name, fmt.Errorf("%w, on another device that had this name", rack.ErrDuplicateVM))
 	case request.Sequence > current.Sequence:
 		return false, nil
-	case previous.state == node.VMInactive && !request.IsInactive:
+	case previous.state == api.VMInactive && !request.IsInactive:
 		if request.IsMigration {
 			return false, nil
 		}
 		return false, wrapVMError(name, fmt.Errorf("%w, inactive: activate it", rack.ErrDuplicateVM))
-	case previous.state == node.VMSuperseded && request.IsInactive:
+	case previous.state == api.VMSuperseded && request.IsInactive:
 		return current.WasAttachedInactive || request.Sequence != 0, nil
 	}
 	return true, nil
 }
 
-func hasSameSettings(left, right *admin.VM) bool {
+func hasSameSettings(left, right *api.VM) bool {
 	return left.IP == right.IP && left.IsManaged == right.IsManaged && hasListedMACs(left, right) && hasListedMACs(right, left) &&
-		portpolicy.Equal(&left.Policy, &right.Policy) && getLocation(left) == getLocation(right)
+		api.IsEqualPolicy(&left.Policy, &right.Policy) && getLocation(left) == getLocation(right)
 }
 
 // checkAdmission asks the switches before anything is announced. One that accepted an announcement which another
@@ -274,16 +271,16 @@ func (agent *Agent) checkLaterLocationEpoch(ctx context.Context, request *attach
 // newAttachment fixes the sequence number, so that a restart uses the same. The attachment has no device yet.
 func (agent *Agent) newAttachment(request *attachRequest, previous *vmSnapshot) (*attachment, error) {
 	added := &attachment{origin: savedVM{
-		VMStatus: admin.VMStatus{VM: request.VM}, Identity: request.device.Identity, WasAttachedInactive: request.IsInactive,
+		VMStatus: api.VMStatus{VM: request.VM}, Identity: request.device.Identity, WasAttachedInactive: request.IsInactive,
 	}}
 	origin := &added.origin
 	origin.GuestTargets, origin.ProbeTargets = request.ProbeTargets, nil
 	if request.IsInactive {
-		origin.State, origin.Deletion = node.VMInactive, cmp.Or(previous.detached.getDeletion(), previous.saved.Deletion)
+		origin.State, origin.Deletion = api.VMInactive, cmp.Or(previous.detached.getDeletion(), previous.saved.Deletion)
 		return added, nil
 	}
 	err := agent.loop.Do(func(now fabric.Instant) { agent.markActive(now, origin) })
-	if previous.state == node.VMInactive {
+	if previous.state == api.VMInactive {
 		origin.Sequence = max(origin.Sequence, previous.saved.Sequence)
 	}
 	return added, err

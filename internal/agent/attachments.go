@@ -6,10 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/driver"
 	"bilvane.example/evpn/internal/sys/tap"
@@ -34,13 +33,13 @@ type attachment struct {
 	// device needs the VM's lock. It is nil for an emulated VM, and after its release.
 	device Device
 	// abandonedOffer is that of the migration from which the VM has returned by a timeout, or nil.
-	abandonedOffer *admin.VM
+	abandonedOffer *api.VM
 
 	// The loop owns the remaining fields. watched is the device whose frames it reads.
 	watched Device
 	// failure is why the device has failed, or "".
 	failure            string
-	stateBeforeFailure node.VMState
+	stateBeforeFailure api.VMState
 	// heldFrames starts with the frame that will activate the port, once that is saved or activationSaveTimeout has passed.
 	heldFrames []heldFrame
 }
@@ -50,9 +49,9 @@ type heldFrame struct {
 	frame     []byte
 }
 
-func hasDevice(vm *admin.VM) bool { return vm.TAP != "" || vm.Interface != "" }
+func hasDevice(vm *api.VM) bool { return vm.TAP != "" || vm.Interface != "" }
 
-func getLocation(vm *admin.VM) tap.Location {
+func getLocation(vm *api.VM) tap.Location {
 	return tap.Location{Name: cmp.Or(vm.TAP, vm.Interface), NamespacePath: vm.Namespace, IsInterface: vm.Interface != ""}
 }
 
@@ -170,7 +169,7 @@ func (agent *Agent) setDetachment(detached detachment) {
 }
 
 // forgetAttachment runs on the loop.
-func (agent *Agent) forgetAttachment(name admin.VMName) {
+func (agent *Agent) forgetAttachment(name api.VMName) {
 	if removed := agent.attachments[name]; removed != nil {
 		agent.unwatchDevice(removed)
 	}
@@ -189,7 +188,7 @@ func (agent *Agent) unwatchDevice(attached *attachment) {
 func (agent *Agent) handleFrame(now, sentAfter fabric.Instant, attached *attachment, frame []byte) {
 	name := attached.origin.GetName()
 	if attached.heldFrames == nil {
-		if attached.origin.State != node.VMInactive || !agent.host.IsActivatingFrame(name.Rack, name.GetKey(), frame) {
+		if attached.origin.State != api.VMInactive || !agent.host.IsActivatingFrame(name.Rack, name.GetKey(), frame) {
 			agent.host.HandlePortFrame(now, sentAfter, name.Rack, name.GetKey(), frame)
 			return
 		}
@@ -309,7 +308,7 @@ func (agent *Agent) endDeletions(now fabric.Instant) {
 	}
 }
 
-func (agent *Agent) endAnsweredDeletion(name admin.VMName) {
+func (agent *Agent) endAnsweredDeletion(name api.VMName) {
 	if detached := agent.detachments[name]; detached.getDeletion() != nil && !agent.host.IsDeletionPending(name.Rack, name.GetKey()) {
 		answered := detachment{Last: detached.Last}
 		answered.Last.Deletion = nil

@@ -4,20 +4,20 @@ import (
 	"errors"
 	"fmt"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/rack"
 )
 
 // An entry of vms is imported when the store has no record of it. Its record then remains for as long as the entry does, so a
 // VM that has left stays away. A location epoch that the configuration has begun ends at a start without its entry.
 
-func listConfiguredVMs(settings config.RackHost) map[admin.VMName]config.VM {
-	names := map[admin.VMName]config.VM{}
+func listConfiguredVMs(settings config.RackHost) map[api.VMName]config.VM {
+	names := map[api.VMName]config.VM{}
 	for _, configured := range settings.Racks {
 		for _, vm := range configured.VMs {
-			names[admin.VMName{Rack: configured.ID, VNI: vm.VNI, MAC: vm.MAC}] = vm
+			names[api.VMName{Rack: configured.ID, VNI: vm.VNI, MAC: vm.MAC}] = vm
 		}
 	}
 	return names
@@ -60,7 +60,7 @@ func (agent *Agent) Reconfigure(now fabric.Instant, settings config.RackHost) er
 			agent.markChanged(name)
 		}
 	}
-	forgetIfRemoved := func(name admin.VMName) {
+	forgetIfRemoved := func(name api.VMName) {
 		if _, err := agent.host.GetVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
 			delete(agent.attachments, name)
 			delete(agent.detachments, name)
@@ -80,7 +80,7 @@ func (agent *Agent) Reconfigure(now fabric.Instant, settings config.RackHost) er
 }
 
 // matchesConfiguration reports whether the configuration has vm, with the same settings.
-func (agent *Agent) matchesConfiguration(vm *admin.VM) bool {
+func (agent *Agent) matchesConfiguration(vm *api.VM) bool {
 	configured, isConfigured := agent.configured[vm.GetName()]
 	return isConfigured && configured == newArrival(vm).VM
 }

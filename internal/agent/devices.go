@@ -3,7 +3,7 @@ package agent
 import (
 	"os"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/driver"
 	"bilvane.example/evpn/internal/sys/tap"

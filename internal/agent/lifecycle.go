@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"sync"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/rack"
 )
 
@@ -33,11 +33,11 @@ func Start(options Options) (*Agent, error) {
 	}
 	agent := &Agent{
 		loop: options.Loop, getNow: options.GetNow, devices: options.Devices, logger: options.Logger, host: options.Host,
-		store: store, changes: changeSet{counts: map[admin.VMName]int{}}, configured: listConfiguredVMs(options.Settings),
-		attachments: map[admin.VMName]*attachment{}, detachments: map[admin.VMName]*detachment{},
+		store: store, changes: changeSet{counts: map[api.VMName]int{}}, configured: listConfiguredVMs(options.Settings),
+		attachments: map[api.VMName]*attachment{}, detachments: map[api.VMName]*detachment{},
 	}
 	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
-		agent.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
+		agent.markChanged(api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
 	})
 	if agent.restoreVMs(records); agent.importConfiguredVMs(records) > 0 {
 		// A location epoch that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.

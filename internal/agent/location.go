@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/sys/atomicfile"
 )
 

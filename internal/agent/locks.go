@@ -4,14 +4,14 @@ import (
 	"context"
 	"sync"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 )
 
 // vmLocks orders the operations on one VM, its device and its record. Those of different VMs run concurrently,
 // because the kernel can take long to open or close a device. The loop never takes a lock.
 type vmLocks struct {
 	mutex  sync.Mutex
-	byName map[admin.VMName]*vmLock
+	byName map[api.VMName]*vmLock
 	// idle is set while lockAll waits for byName to become empty. Unlike a wait for a mutex, one for a channel lets
 	// the clock of testing/synctest advance.
 	idle chan struct{}
@@ -44,14 +44,14 @@ func (locks *vmLocks) signalIdle() {
 	}
 }
 
-func (locks *vmLocks) lockVM(name admin.VMName) (unlock func()) {
+func (locks *vmLocks) lockVM(name api.VMName) (unlock func()) {
 	// That context does not end.
 	unlock, _ = locks.lockVMContext(context.Background(), name)
 	return unlock
 }
 
 // lockVMContext fails if ctx ends while another caller holds the lock.
-func (locks *vmLocks) lockVMContext(ctx context.Context, name admin.VMName) (unlock func(), err error) {
+func (locks *vmLocks) lockVMContext(ctx context.Context, name api.VMName) (unlock func(), err error) {
 	locks.mutex.Lock()
 	if reopened := locks.reopened; reopened != nil {
 		locks.mutex.Unlock()
@@ -59,7 +59,7 @@ func (locks *vmLocks) lockVMContext(ctx context.Context, name admin.VMName) (unl
 		locks.mutex.Lock()
 	}
 	if locks.byName == nil {
-		locks.byName = map[admin.VMName]*vmLock{}
+		locks.byName = map[api.VMName]*vmLock{}
 	}
 	lock := locks.byName[name]
 	if lock == nil {

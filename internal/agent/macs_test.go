@@ -4,9 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const plainMAC, firstVirtualMAC, secondVirtualMAC fabric.MAC = 0x020000000009, 0x5e000101, 0x5e000102
@@ -14,15 +13,15 @@ const plainMAC, firstVirtualMAC, secondVirtualMAC fabric.MAC = 0x020000000009, 0
 func TestAttachRequestReservesVirtualMACs(t *testing.T) {
 	both, first := []fabric.MAC{firstVirtualMAC, secondVirtualMAC}, []fabric.MAC{firstVirtualMAC}
 	for name, test := range map[string]struct {
-		request  admin.VM
+		request  api.VM
 		expected []fabric.MAC
 	}{
-		"boot":                    {admin.VM{}, both},
-		"boot with an empty list": {admin.VM{ReservedMACs: []fabric.MAC{}}, nil},
-		"migration from 0.3":      {admin.VM{IsMigration: true}, nil},
-		"prepared from 0.3":       {admin.VM{IsInactive: true}, nil},
-		"migration":               {admin.VM{IsMigration: true, ReservedMACs: first}, first},
-		"with declared IPs":       {admin.VM{IsInactive: true, Policy: portpolicy.Policy{IPs: []fabric.IP{fabric.IPv4(1).ToIP()}}}, both},
+		"boot":                    {api.VM{}, both},
+		"boot with an empty list": {api.VM{ReservedMACs: []fabric.MAC{}}, nil},
+		"migration from 0.3":      {api.VM{IsMigration: true}, nil},
+		"prepared from 0.3":       {api.VM{IsInactive: true}, nil},
+		"migration":               {api.VM{IsMigration: true, ReservedMACs: first}, first},
+		"with declared IPs":       {api.VM{IsInactive: true, Policy: api.Policy{IPs: []fabric.IP{fabric.IPv4(1).ToIP()}}}, both},
 	} {
 		test.request.MACs = []fabric.MAC{plainMAC, firstVirtualMAC, secondVirtualMAC}
 		requireNoError(t, completeReservedMACs(&test.request))
@@ -31,7 +30,7 @@ func TestAttachRequestReservesVirtualMACs(t *testing.T) {
 		}
 	}
 	for _, mac := range []fabric.MAC{plainMAC, secondVirtualMAC} {
-		if completeReservedMACs(&admin.VM{MACs: []fabric.MAC{plainMAC, firstVirtualMAC}, ReservedMACs: []fabric.MAC{mac}}) == nil {
+		if completeReservedMACs(&api.VM{MACs: []fabric.MAC{plainMAC, firstVirtualMAC}, ReservedMACs: []fabric.MAC{mac}}) == nil {
 			t.Errorf("reserved_macs may have %v", mac)
 		}
 	}
@@ -39,7 +38,7 @@ func TestAttachRequestReservesVirtualMACs(t *testing.T) {
 
 func TestOnlyListedMACsDistinguishSettings(t *testing.T) {
 	macs := []fabric.MAC{firstVirtualMAC}
-	without, learned, listed := &admin.VM{}, &admin.VM{MACs: macs}, &admin.VM{MACs: macs, ReservedMACs: macs}
+	without, learned, listed := &api.VM{}, &api.VM{MACs: macs}, &api.VM{MACs: macs, ReservedMACs: macs}
 	if !hasSameSettings(without, learned) || !hasSameSettings(learned, listed) {
 		t.Error("a learned MAC makes the settings differ")
 	}

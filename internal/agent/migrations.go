@@ -7,15 +7,14 @@ import (
 	"fmt"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/tap"
 )
 
-// The source of a migration keeps the VM's settings from admin.BeginMigration until the caller commits or aborts.
+// The source of a migration keeps the VM's settings from api.BeginMigration until the caller commits or aborts.
 // Only one process can have the VM's device open, so that decides in which rack the VM runs if the caller is gone.
 
 const (
@@ -27,7 +26,7 @@ const (
 )
 
 // PrepareDeparture returns once the port may stop, which a detach or the deletion of its device does without a pause.
-func (agent *Agent) PrepareDeparture(ctx context.Context, request admin.DepartureRequest) (admin.VM, error) {
+func (agent *Agent) PrepareDeparture(ctx context.Context, request api.DepartureRequest) (api.VM, error) {
 	vm, err := agent.startDeparture(request.VMName, request.TargetRack)
 	if err != nil {
 		return vm, err
@@ -35,14 +34,14 @@ func (agent *Agent) PrepareDeparture(ctx context.Context, request admin.Departur
 	return vm, agent.callWhenPausable(ctx, request.VMName, func(fabric.Instant) error { return nil })
 }
 
-func (agent *Agent) startDeparture(name admin.VMName, target fabric.RackID) (admin.VM, error) {
+func (agent *Agent) startDeparture(name api.VMName, target fabric.RackID) (api.VM, error) {
 	defer agent.locks.lockVM(name)()
 	if err := agent.saveInAdvance(name, func(_ fabric.Instant, snapshot *vmSnapshot) bool {
 		isChanged := snapshot.state.IsActive() && snapshot.saved.TargetRack != target
 		snapshot.saved.TargetRack = target
 		return isChanged
 	}); err != nil {
-		return admin.VM{}, err
+		return api.VM{}, err
 	}
 	return agent.changeVM(name, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
 		return agent.host.Migrator.PrepareDeparture(now, id, key, target)
@@ -50,7 +49,7 @@ func (agent *Agent) startDeparture(name admin.VMName, target fabric.RackID) (adm
 }
 
 // PauseVM waits only if it overlaps PrepareDeparture, or follows a restart.
-func (agent *Agent) PauseVM(ctx context.Context, name admin.VMName) (vm admin.VM, _ error) {
+func (agent *Agent) PauseVM(ctx context.Context, name api.VMName) (vm api.VM, _ error) {
 	err := agent.callWhenPausable(ctx, name, func(now fabric.Instant) error {
 		vm = agent.takeSnapshot(name).saved.VM
 		return agent.host.Migrator.PauseVM(now, name.Rack, name.GetKey())
@@ -60,9 +59,9 @@ func (agent *Agent) PauseVM(ctx context.Context, name admin.VMName) (vm admin.VM
 
 // callWhenPausable calls apply on the loop once no frame is in flight that was sent before its sender's rack knew of the
 // migration. Only the source's switch has a copy of such a frame, and may not send it back into the rack that it came from.
-func (agent *Agent) callWhenPausable(ctx context.Context, name admin.VMName, apply func(fabric.Instant) error) error {
+func (agent *Agent) callWhenPausable(ctx context.Context, name api.VMName, apply func(fabric.Instant) error) error {
 	// The request's context bounds the wait.
-	return agent.pollLoop(ctx, time.Now().Add(admin.MaxWaitSeconds*time.Second), func(now fabric.Instant) (bool, error) {
+	return agent.pollLoop(ctx, time.Now().Add(api.MaxWaitSeconds*time.Second), func(now fabric.Instant) (bool, error) {
 		if _, pausableAt := agent.host.Migrator.GetDeparture(name.Rack, name.GetKey()); now < pausableAt {
 			return false, nil
 		}
@@ -71,19 +70,19 @@ func (agent *Agent) callWhenPausable(ctx context.Context, name admin.VMName, app
 }
 
 // ListProbeTargets returns none for an unknown VM.
-func (agent *Agent) ListProbeTargets(ctx context.Context, name admin.VMName) ([]packet.ProbeTarget, error) {
-	return callOnLoop(agent.loop, func(fabric.Instant) ([]packet.ProbeTarget, error) {
+func (agent *Agent) ListProbeTargets(ctx context.Context, name api.VMName) ([]api.ProbeTarget, error) {
+	return callOnLoop(agent.loop, func(fabric.Instant) ([]api.ProbeTarget, error) {
 		snapshot := agent.takeSnapshot(name)
 		if snapshot.detached != nil {
 			snapshot.saved = snapshot.detached.Last
 		}
-		return append([]packet.ProbeTarget{}, snapshot.saved.GuestTargets...), checkCaller(ctx, &snapshot.saved.VM)
+		return append([]api.ProbeTarget{}, snapshot.saved.GuestTargets...), checkCaller(ctx, &snapshot.saved.VM)
 	})
 }
 
 // checkCaller refuses a caller that would attach vm in its next rack without its declared IPs. The command line of 0.3 begins
-// both migrate and prepare with admin.ListProbeTargets, so nothing has changed by then.
-func checkCaller(ctx context.Context, vm *admin.VM) error {
+// both migrate and prepare with api.ListProbeTargets, so nothing has changed by then.
+func checkCaller(ctx context.Context, vm *api.VM) error {
 	if vm.IsRestrictive() && admin.MayDropKeys(ctx) {
 		return wrapVMError(vm.GetName(), errors.New("it has ips, which the command line of 0.3 would drop: use that of 0.4. "+
 			"Another Go program must pass on every key of the VM, and set its own User-Agent"))
@@ -91,14 +90,14 @@ func checkCaller(ctx context.Context, vm *admin.VM) error {
 	return nil
 }
 
-// BeginMigration serves admin.BeginMigration.
-func (agent *Agent) BeginMigration(ctx context.Context, request admin.DepartureRequest) (admin.VM, error) {
+// BeginMigration serves api.BeginMigration.
+func (agent *Agent) BeginMigration(ctx context.Context, request api.DepartureRequest) (api.VM, error) {
 	name := request.VMName
 	defer agent.locks.lockVM(name)()
 	snapshot, err := agent.inspectVM(name)
 	switch {
 	case err != nil:
-		return admin.VM{}, err
+		return api.VM{}, err
 	case snapshot.detached != nil && snapshot.detached.Offer != nil:
 		offer := *snapshot.detached.Offer
 		if offer.Rack != request.TargetRack {
@@ -106,20 +105,20 @@ func (agent *Agent) BeginMigration(ctx context.Context, request admin.DepartureR
 		}
 		return offer, agent.checkLocation(&snapshot.detached.Last)
 	case snapshot.hostErr != nil:
-		return admin.VM{}, snapshot.hostErr
+		return api.VM{}, snapshot.hostErr
 	case snapshot.attached == nil && !snapshot.isConfigured:
 		// It is a further MAC of a port.
-		return admin.VM{}, wrapVMError(name, rack.ErrUnknownVM)
+		return api.VM{}, wrapVMError(name, rack.ErrUnknownVM)
 	case !snapshot.state.IsActive():
-		return admin.VM{}, wrapVMError(name, fmt.Errorf("its state is %s, expected a VM that runs in this rack", snapshot.state))
+		return api.VM{}, wrapVMError(name, fmt.Errorf("its state is %s, expected a VM that runs in this rack", snapshot.state))
 	}
 	if err := cmp.Or(checkCaller(ctx, &snapshot.saved.VM), agent.checkLocation(&snapshot.saved)); err != nil {
-		return admin.VM{}, err
+		return api.VM{}, err
 	}
 	offer := snapshot.saved.getNextLocationEpoch()
 	offer.Rack = request.TargetRack
 	if err := agent.leaveRack(&snapshot, &offer, request.ShouldCloseDevice); err != nil {
-		return admin.VM{}, err
+		return api.VM{}, err
 	}
 	agent.scheduleExpiry(name, &offer)
 	return offer, nil
@@ -127,16 +126,16 @@ func (agent *Agent) BeginMigration(ctx context.Context, request admin.DepartureR
 
 // getNextLocationEpoch returns the attach request that continues the VM of saved in another rack, but for that rack's ID.
 // A port that was never activated has used up no sequence number.
-func (saved *savedVM) getNextLocationEpoch() admin.VM {
+func (saved *savedVM) getNextLocationEpoch() api.VM {
 	next := saved.VM
-	if next.IsMigration, next.IsInactive = true, saved.State == node.VMInactive; !next.IsInactive && next.Sequence != 0 {
+	if next.IsMigration, next.IsInactive = true, saved.State == api.VMInactive; !next.IsInactive && next.Sequence != 0 {
 		next.Sequence = min(next.Sequence+1, fabric.MaxSequence)
 	}
 	return next
 }
 
 // leaveRack needs the VM's lock. It ends the source's part of any migration, and withdraws nothing. With an offer, the VM can return.
-func (agent *Agent) leaveRack(snapshot *vmSnapshot, offer *admin.VM, shouldCloseDevice bool) error {
+func (agent *Agent) leaveRack(snapshot *vmSnapshot, offer *api.VM, shouldCloseDevice bool) error {
 	detached := &detachment{Last: snapshot.saved, Offer: offer}
 	if offer != nil {
 		detached.OfferedAt = time.Now()
@@ -152,7 +151,7 @@ func (agent *Agent) leaveRack(snapshot *vmSnapshot, offer *admin.VM, shouldClose
 	return err
 }
 
-func (agent *Agent) scheduleExpiry(name admin.VMName, offer *admin.VM) {
+func (agent *Agent) scheduleExpiry(name api.VMName, offer *api.VM) {
 	// Without a device or a sequence number, nothing would show that the destination has the VM.
 	if hasDevice(offer) || offer.IsManaged {
 		time.AfterFunc(offerTimeout, func() { agent.expireOffer(name, offer) })
@@ -174,7 +173,7 @@ func (agent *Agent) checkLocation(saved *savedVM) error {
 
 // expireOffer hosts the VM again unless the destination has its device. It keeps its old number, so a destination
 // that has announced it wins.
-func (agent *Agent) expireOffer(name admin.VMName, offer *admin.VM) {
+func (agent *Agent) expireOffer(name api.VMName, offer *api.VM) {
 	defer agent.locks.lockVM(name)()
 	snapshot, err := agent.inspectVM(name)
 	if err != nil || snapshot.detached == nil || snapshot.detached.Offer != offer {
@@ -197,7 +196,7 @@ func (agent *Agent) resumeVM(resumed *attachment) error {
 }
 
 // findOffer returns the offer of the VM's open migration to target, or nil.
-func (snapshot *vmSnapshot) findOffer(target fabric.RackID) (offer *admin.VM) {
+func (snapshot *vmSnapshot) findOffer(target fabric.RackID) (offer *api.VM) {
 	if snapshot.detached != nil {
 		offer = snapshot.detached.Offer
 	} else if snapshot.attached != nil {
@@ -209,8 +208,8 @@ func (snapshot *vmSnapshot) findOffer(target fabric.RackID) (offer *admin.VM) {
 	return offer
 }
 
-// CommitMigration serves admin.CommitMigration.
-func (agent *Agent) CommitMigration(_ context.Context, request admin.DepartureRequest) (admin.Empty, error) {
+// CommitMigration serves api.CommitMigration.
+func (agent *Agent) CommitMigration(_ context.Context, request api.DepartureRequest) (api.Empty, error) {
 	name := request.VMName
 	defer agent.locks.lockVM(name)()
 	snapshot, err := agent.inspectVM(name)
@@ -225,21 +224,21 @@ func (agent *Agent) CommitMigration(_ context.Context, request admin.DepartureRe
 			return nil
 		})
 	}
-	return admin.Empty{}, err
+	return api.Empty{}, err
 }
 
 // AbortMigration returns the VM under a renewed claim, which outranks one that the destination has announced. A destination
 // that has not answered may announce the offer after its restart, so the VM then takes that number at once.
-func (agent *Agent) AbortMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
+func (agent *Agent) AbortMigration(_ context.Context, request api.DepartureRequest) (api.VM, error) {
 	name := request.VMName
 	defer agent.locks.lockVM(name)()
 	snapshot, err := agent.inspectVM(name)
 	offer := snapshot.findOffer(request.TargetRack)
 	switch {
 	case err != nil:
-		return admin.VM{}, err
+		return api.VM{}, err
 	case snapshot.hostErr == nil && !snapshot.state.IsActive():
-		return admin.VM{}, wrapVMError(name, errors.New("its state is "+string(snapshot.state)))
+		return api.VM{}, wrapVMError(name, errors.New("its state is "+string(snapshot.state)))
 	case offer == nil:
 		return snapshot.saved.VM, snapshot.hostErr
 	}
@@ -248,7 +247,7 @@ func (agent *Agent) AbortMigration(_ context.Context, request admin.DepartureReq
 		resumed.origin = snapshot.detached.Last
 	}
 	origin := &resumed.origin
-	if origin.State, origin.IsMigration = node.VMPending, true; !request.IsRefused {
+	if origin.State, origin.IsMigration = api.VMPending, true; !request.IsRefused {
 		origin.Sequence = max(offer.Sequence, origin.Sequence)
 	}
 	if snapshot.attached == nil {

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/tap"
 )
@@ -16,7 +14,7 @@ import (
 // savedVM is the record of a hosted VM. Each field with a JSON key outlasts a restart.
 type savedVM struct {
 	// VMStatus has the state from before Failure, which decides whether a detach withdraws the address.
-	admin.VMStatus
+	api.VMStatus
 	// Revision is rack.VMStatus.Revision.
 	Revision fabric.Timestamp `json:"revision,omitempty"`
 	rack.LocationEpochTimes
@@ -24,7 +22,7 @@ type savedVM struct {
 	FurtherIPs map[fabric.MAC]fabric.IPv4 `json:"further_ips,omitempty"`
 	GuestIPs   []fabric.IPv4              `json:"guest_ips,omitempty"`
 	// GuestTargets is rack.VMStatus.ProbeTargets.
-	GuestTargets []packet.ProbeTarget `json:"guest_targets,omitempty"`
+	GuestTargets []api.ProbeTarget `json:"guest_targets,omitempty"`
 	// Failure is why the device has failed, or "".
 	Failure string `json:"failure,omitempty"`
 	// Identity is zero without a device, and in an imported file of 0.2.
@@ -49,8 +47,8 @@ type detachment struct {
 	IsDeleting bool `json:"deleting,omitempty"`
 	// SilentSince is when an unmanaged VM was deleted, until its switches no longer ask for that.
 	SilentSince time.Time `json:"silent_since,omitzero"`
-	// Offer is the response of admin.BeginMigration, until that migration is committed or aborted.
-	Offer     *admin.VM `json:"offer,omitempty"`
+	// Offer is the response of api.BeginMigration, until that migration is committed or aborted.
+	Offer     *api.VM   `json:"offer,omitempty"`
 	OfferedAt time.Time `json:"offered_at,omitzero"`
 }
 
@@ -92,11 +90,11 @@ func (snapshot *vmSnapshot) getRecord() vmRecord {
 	return newDetachedRecord(snapshot.detached, snapshot.isConfigured)
 }
 
-func formatRecordKey(name admin.VMName) string {
+func formatRecordKey(name api.VMName) string {
 	return fmt.Sprintf("%d-%d-%012x", name.Rack, name.VNI, uint64(name.MAC))
 }
 
-func parseRecordKey(key string) (name admin.VMName, err error) {
+func parseRecordKey(key string) (name api.VMName, err error) {
 	_, err = fmt.Sscanf(key, "%d-%d-%x", &name.Rack, &name.VNI, &name.MAC)
 	return name, err
 }
@@ -108,7 +106,7 @@ func encodeRecord(record vmRecord) ([]byte, error) {
 	}
 	if saved, isHosted := record.(*savedVM); isHosted && saved.State.IsActive() {
 		pending := *saved
-		pending.State, pending.Cause, record = node.VMPending, "", &pending
+		pending.State, pending.Cause, record = api.VMPending, "", &pending
 	}
 	return json.Marshal(record)
 }

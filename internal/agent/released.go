@@ -11,10 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/sys/tap"
 )
 
@@ -68,13 +67,13 @@ func (files releasedFiles) readRecords(logger *slog.Logger) (map[string][]byte, 
 		logger.Error("cannot import a VM file; attach its VMs again", "file", filepath.Join(files.originals, name), "error", err)
 	}
 	// A marker replaces a location epoch, and a file replaces both.
-	imported := map[admin.VMName]vmRecord{}
+	imported := map[api.VMName]vmRecord{}
 	locationEpochs, _, err := readReleasedFile[[]savedVM](files, releasedLocationEpochsName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logError(releasedLocationEpochsName, err)
 	}
 	for _, locationEpoch := range locationEpochs {
-		locationEpoch.State, locationEpoch.IsConfigured = node.VMPending, true
+		locationEpoch.State, locationEpoch.IsConfigured = api.VMPending, true
 		imported[locationEpoch.GetName()] = &locationEpoch
 	}
 	for _, fileName := range names {
@@ -104,22 +103,22 @@ func (files releasedFiles) readRecords(logger *slog.Logger) (map[string][]byte, 
 }
 
 // newAbsenceRecord is for a configured VM of which only the departure is known.
-func newAbsenceRecord(name admin.VMName) vmRecord {
+func newAbsenceRecord(name api.VMName) vmRecord {
 	detached := &detachment{}
-	detached.Last.VM = admin.VM{Rack: name.Rack, VNI: name.VNI, MAC: name.MAC}
+	detached.Last.VM = api.VM{Rack: name.Rack, VNI: name.VNI, MAC: name.MAC}
 	return &detachedRecord{detached}
 }
 
-func convertReleasedFile(file *decodedRecord, info fs.FileInfo) (admin.VMName, vmRecord) {
+func convertReleasedFile(file *decodedRecord, info fs.FileInfo) (api.VMName, vmRecord) {
 	saved := &file.savedVM
 	switch {
 	case file.Detached != nil:
 		return file.Detached.Last.GetName(), &file.detachedRecord
 	case saved.IsPlaceholder():
 		return saved.GetName(), newAbsenceRecord(saved.GetName())
-	case saved.State == node.VMFailed:
+	case saved.State == api.VMFailed:
 		// 0.2 has not saved the state from before. A superseded VM withdraws nothing.
-		saved.State, saved.Failure = node.VMSuperseded, cmp.Or(saved.Cause, "the device has failed")
+		saved.State, saved.Failure = api.VMSuperseded, cmp.Or(saved.Cause, "the device has failed")
 	}
 	if !saved.IsManaged && saved.Revision == 0 {
 		// 0.2 has not saved the start of the location epoch, but has written the file then.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func TestReleasedFilesAreConverted(t *testing.T) {
@@ -42,7 +42,7 @@ func TestReleasedFilesAreConverted(t *testing.T) {
 		"copy after a reboot":             {nil, contents{marker: "", releasedLocationEpochsName: locationEpochs}, hasLeft},
 		"no copy of a deleted file":       {contents{releasedLocationEpochsName: locationEpochs}, contents{file: revision}, hasRevision(3)},
 		"failed VM of 0.2": {contents{file: `{` + name + `, "state": "failed"}`}, nil, func(record decodedRecord) bool {
-			return record.State == node.VMSuperseded && record.Failure != ""
+			return record.State == api.VMSuperseded && record.Failure != ""
 		}},
 		"virtual MAC": {contents{file: `{` + name + `, "macs": ["00:00:5e:00:01:01", "02:00:00:00:00:02"]}`}, nil, func(record decodedRecord) bool {
 			listed, learned := record.SplitMACs()

@@ -7,9 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/tap"
 )
@@ -17,7 +16,7 @@ import (
 // restoreVMs runs before the loop, and deletes from records those that are obsolete or unreadable. One VM that cannot be restored does
 // not keep the others from working.
 func (agent *Agent) restoreVMs(records map[string][]byte) {
-	restoreAndLog := func(name admin.VMName, record *decodedRecord) {
+	restoreAndLog := func(name api.VMName, record *decodedRecord) {
 		err := agent.restoreVM(record)
 		if errors.Is(err, errNotConfigured) || errors.Is(err, rack.ErrUnknownRack) {
 			// A later return of the entry, or of the rack, must not continue this location epoch.
@@ -65,7 +64,7 @@ func (agent *Agent) restoreVM(record *decodedRecord) error {
 	case record.IsConfigured && !agent.matchesConfiguration(&record.VM):
 		return errNotConfigured
 	case record.IsConfigured && record.State.IsActive() && record.TargetRack == fabric.NoRack && !record.HasExpiredDeparture &&
-		portpolicy.Equal(&record.Policy, new(portpolicy.Policy)):
+		api.IsEqualPolicy(&record.Policy, new(api.Policy)):
 		// The rack has the VM from its configuration, and announces it with the others.
 		name := record.GetName()
 		agent.host.RestoreLocationEpoch(agent.getNow(), name.Rack, name.GetKey(), record.Sequence, record.Revision, record.LocationEpochTimes)

@@ -9,9 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/driver"
 )
@@ -22,11 +21,11 @@ import (
 // changeSet has the number of changes of each VM that the store has not received.
 type changeSet struct {
 	mutex  sync.Mutex
-	counts map[admin.VMName]int
+	counts map[api.VMName]int
 }
 
 // addCount returns the new count of the VM with name.
-func (changes *changeSet) addCount(name admin.VMName, difference int) int {
+func (changes *changeSet) addCount(name api.VMName, difference int) int {
 	changes.mutex.Lock()
 	defer changes.mutex.Unlock()
 	count := changes.counts[name] + difference
@@ -36,26 +35,26 @@ func (changes *changeSet) addCount(name admin.VMName, difference int) int {
 	return count
 }
 
-func (changes *changeSet) getCount(name admin.VMName) int {
+func (changes *changeSet) getCount(name api.VMName) int {
 	changes.mutex.Lock()
 	defer changes.mutex.Unlock()
 	return changes.counts[name]
 }
 
-func (changes *changeSet) listNames() []admin.VMName {
+func (changes *changeSet) listNames() []api.VMName {
 	changes.mutex.Lock()
 	defer changes.mutex.Unlock()
 	return slices.Collect(maps.Keys(changes.counts))
 }
 
 // markChanged saves the VM in the background. It does not block.
-func (agent *Agent) markChanged(name admin.VMName) {
+func (agent *Agent) markChanged(name api.VMName) {
 	if agent.changes.addCount(name, 1) == 1 {
 		go func() { agent.logSaveError(name, agent.lockAndPutChanges(context.Background(), name)) }()
 	}
 }
 
-func (agent *Agent) lockAndPutChanges(ctx context.Context, name admin.VMName) error {
+func (agent *Agent) lockAndPutChanges(ctx context.Context, name api.VMName) error {
 	if agent.changes.getCount(name) == 0 {
 		return nil
 	}
@@ -68,7 +67,7 @@ func (agent *Agent) lockAndPutChanges(ctx context.Context, name admin.VMName) er
 }
 
 // putChanges needs the VM's lock. It passes the marked changes to the store, and does not wait for the disk.
-func (agent *Agent) putChanges(name admin.VMName) error {
+func (agent *Agent) putChanges(name api.VMName) error {
 	for count := agent.changes.getCount(name); count > 0; count = agent.changes.addCount(name, -count) {
 		snapshot, err := callOnLoop(agent.loop, func(fabric.Instant) (vmSnapshot, error) { return agent.takeSnapshot(name), nil })
 		if err != nil {
@@ -80,7 +79,7 @@ func (agent *Agent) putChanges(name admin.VMName) error {
 }
 
 // putRecord needs the VM's lock, or a loop that does not run.
-func (agent *Agent) putRecord(name admin.VMName, record vmRecord) {
+func (agent *Agent) putRecord(name api.VMName, record vmRecord) {
 	value, err := encodeRecord(record)
 	if agent.logSaveError(name, err); err == nil {
 		agent.store.Put(formatRecordKey(name), value)
@@ -88,13 +87,13 @@ func (agent *Agent) putRecord(name admin.VMName, record vmRecord) {
 }
 
 // putCurrentRecord runs while the loop does not.
-func (agent *Agent) putCurrentRecord(name admin.VMName) {
+func (agent *Agent) putCurrentRecord(name api.VMName) {
 	snapshot := agent.takeSnapshot(name)
 	agent.putRecord(name, snapshot.getRecord())
 }
 
 // saveChange needs the VM's lock. It returns once the changes that have been marked so far are durable.
-func (agent *Agent) saveChange(name admin.VMName) error {
+func (agent *Agent) saveChange(name api.VMName) error {
 	if err := agent.putChanges(name); err != nil {
 		return err
 	}
@@ -102,7 +101,7 @@ func (agent *Agent) saveChange(name admin.VMName) error {
 }
 
 // commitRecord needs the VM's lock. After an error the store is unchanged.
-func (agent *Agent) commitRecord(name admin.VMName, record vmRecord) error {
+func (agent *Agent) commitRecord(name api.VMName, record vmRecord) error {
 	value, err := encodeRecord(record)
 	if err == nil {
 		err = agent.store.Commit(formatRecordKey(name), value)
@@ -118,7 +117,7 @@ func wrapSaveError(err error) error {
 }
 
 // saveAndApply needs the VM's lock. It commits record, and then calls apply on the loop, which must produce that state.
-func (agent *Agent) saveAndApply(name admin.VMName, record vmRecord, apply func(fabric.Instant) error) error {
+func (agent *Agent) saveAndApply(name api.VMName, record vmRecord, apply func(fabric.Instant) error) error {
 	if err := agent.commitRecord(name, record); err != nil {
 		return err
 	}
@@ -131,8 +130,8 @@ func (agent *Agent) saveDetachment(detached *detachment, isConfigured bool, appl
 }
 
 // applyChange calls apply on the loop. If that fails, the VM is saved again.
-func (agent *Agent) applyChange(name admin.VMName, apply func(fabric.Instant) error) error {
-	_, err := callOnLoop(agent.loop, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, apply(now) })
+func (agent *Agent) applyChange(name api.VMName, apply func(fabric.Instant) error) error {
+	_, err := callOnLoop(agent.loop, func(now fabric.Instant) (api.Empty, error) { return api.Empty{}, apply(now) })
 	if err != nil {
 		agent.markChanged(name)
 	}
@@ -141,7 +140,7 @@ func (agent *Agent) applyChange(name admin.VMName, apply func(fabric.Instant) er
 
 // saveInAdvance needs the VM's lock. It saves a hosted VM as it will be after a change. predict runs on the loop, edits
 // the snapshot, and reports whether the change affects the record.
-func (agent *Agent) saveInAdvance(name admin.VMName, predict func(fabric.Instant, *vmSnapshot) bool) error {
+func (agent *Agent) saveInAdvance(name api.VMName, predict func(fabric.Instant, *vmSnapshot) bool) error {
 	var snapshot vmSnapshot
 	isChanged, err := callOnLoop(agent.loop, func(now fabric.Instant) (bool, error) {
 		snapshot = agent.takeSnapshot(name)
@@ -157,10 +156,10 @@ func (agent *Agent) saveInAdvance(name admin.VMName, predict func(fabric.Instant
 }
 
 // saveActivation needs the VM's lock. It saves the result of rack.Host.ActivateVM in advance.
-func (agent *Agent) saveActivation(name admin.VMName) error {
+func (agent *Agent) saveActivation(name api.VMName) error {
 	return agent.saveInAdvance(name, func(now fabric.Instant, snapshot *vmSnapshot) bool {
 		switch saved := &snapshot.saved; {
-		case snapshot.state == node.VMInactive || snapshot.state == node.VMSuperseded:
+		case snapshot.state == api.VMInactive || snapshot.state == api.VMSuperseded:
 			agent.host.FixSequence(now, name.Rack, name.GetKey())
 			*snapshot = agent.takeSnapshot(name)
 			if agent.markActive(now, saved); saved.IsManaged {
@@ -182,7 +181,7 @@ func (agent *Agent) saveActivation(name admin.VMName) error {
 func (agent *Agent) markActive(now fabric.Instant, saved *savedVM) {
 	wallClock := agent.host.GetDefaultSequence(now)
 	saved.LocationEpochTimes = rack.LocationEpochTimes{}
-	if saved.State, saved.IsInactive, saved.Deletion = node.VMPending, false, nil; saved.IsManaged {
+	if saved.State, saved.IsInactive, saved.Deletion = api.VMPending, false, nil; saved.IsManaged {
 		saved.Sequence = cmp.Or(saved.Sequence, wallClock)
 		saved.Revision = agent.host.GetLocationEpochRevision(now, saved.Rack, saved.Sequence)
 	} else {
@@ -191,7 +190,7 @@ func (agent *Agent) markActive(now fabric.Instant, saved *savedVM) {
 }
 
 // logSaveError ignores the end of the loop, after which Close saves the VM.
-func (agent *Agent) logSaveError(name admin.VMName, err error) {
+func (agent *Agent) logSaveError(name api.VMName, err error) {
 	if err != nil && !errors.Is(err, driver.ErrStopped) {
 		agent.logger.Error("cannot save a VM", "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", err)
 	}

@@ -5,38 +5,37 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/rack"
 )
 
-// UpdateVM serves admin.UpdateVM.
-func (agent *Agent) UpdateVM(_ context.Context, request admin.UpdateRequest) (admin.VM, error) {
+// UpdateVM serves api.UpdateVM.
+func (agent *Agent) UpdateVM(_ context.Context, request api.UpdateRequest) (api.VM, error) {
 	name := request.VMName
 	defer agent.locks.lockVM(name)()
 	snapshot, err := agent.inspectHostedVM(name)
 	if err != nil {
-		return admin.VM{}, err
+		return api.VM{}, err
 	}
 	saved := snapshot.saved
 	switch {
 	case snapshot.attached == nil && !snapshot.isConfigured:
 		// It is a further MAC of a port.
-		return admin.VM{}, wrapVMError(name, rack.ErrUnknownVM)
+		return api.VM{}, wrapVMError(name, rack.ErrUnknownVM)
 	case saved.TargetRack != fabric.NoRack && !slices.Contains(request.UpdatedRacks, saved.TargetRack):
 		// The guest would otherwise get its former settings back when it arrives.
-		return admin.VM{}, wrapVMError(name, fmt.Errorf("its migration to rack %d is prepared, so update it there too: use --inventory or --to-admin, or updated_racks in the API", saved.TargetRack))
+		return api.VM{}, wrapVMError(name, fmt.Errorf("its migration to rack %d is prepared, so update it there too: use --inventory or --to-admin, or updated_racks in the API", saved.TargetRack))
 	}
 	applyUpdate(&saved, &request)
 	if err := validateVM(&saved.VM); err != nil {
-		return admin.VM{}, err
+		return api.VM{}, err
 	}
 	settings := newArrival(&saved.VM)
-	if _, err := callOnLoop(agent.loop, func(now fabric.Instant) (admin.Empty, error) {
-		return admin.Empty{}, agent.host.ValidateArrival(now, &settings)
+	if _, err := callOnLoop(agent.loop, func(now fabric.Instant) (api.Empty, error) {
+		return api.Empty{}, agent.host.ValidateArrival(now, &settings)
 	}); err != nil {
-		return admin.VM{}, wrapVMError(name, err)
+		return api.VM{}, wrapVMError(name, err)
 	}
 	return saved.VM, agent.saveAndApply(name, &saved, func(now fabric.Instant) error {
 		if err := agent.host.UpdatePort(now, name.Rack, &settings); err != nil {
@@ -53,7 +52,7 @@ func (agent *Agent) UpdateVM(_ context.Context, request admin.UpdateRequest) (ad
 }
 
 // applyUpdate also removes what the new settings of saved no longer permit.
-func applyUpdate(saved *savedVM, request *admin.UpdateRequest) {
+func applyUpdate(saved *savedVM, request *api.UpdateRequest) {
 	setIfPresent(&saved.IPs, request.IPs)
 	listed, learned := saved.SplitMACs()
 	setIfPresent(&listed, request.MACs)
@@ -63,7 +62,7 @@ func applyUpdate(saved *savedVM, request *admin.UpdateRequest) {
 		saved.IP = 0
 	}
 	saved.SetMACs(listed, slices.DeleteFunc(learned, func(mac fabric.MAC) bool { return saved.IsRestrictive() || slices.Contains(listed, mac) }))
-	saved.GuestTargets = slices.DeleteFunc(saved.GuestTargets, func(target packet.ProbeTarget) bool {
+	saved.GuestTargets = slices.DeleteFunc(saved.GuestTargets, func(target api.ProbeTarget) bool {
 		return target.MAC != saved.MAC && !slices.Contains(listed, target.MAC)
 	})
 }

@@ -11,20 +11,20 @@ import (
 	"strings"
 	"syscall"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/daemon"
 	"bilvane.example/evpn/internal/lab/member"
 )
 
 // newNodeCommand returns the command that runs one node of role. load gets the value of --config.
 func newNodeCommand[Settings any](
-	role admin.Role,
+	role api.Role,
 	load func(path string) (Settings, error),
 	run func(context.Context, Settings, *slog.Logger) error,
 ) *cobra.Command {
@@ -63,7 +63,7 @@ func newNodeCommand[Settings any](
 }
 
 func newRackCommand() *cobra.Command {
-	command := newNodeCommand(admin.RoleRack, config.LoadRackHost, daemon.Runner{JoinLab: member.Join}.RunRackHost)
+	command := newNodeCommand(api.RoleRack, config.LoadRackHost, daemon.Runner{JoinLab: member.Join}.RunRackHost)
 	command.Short = "Run a process that hosts racks and their VMs"
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
@@ -73,7 +73,7 @@ func newReflectorCommand() *cobra.Command {
 	var settings config.Reflector
 	var allowed []string
 	var md5KeyFile string
-	command := newNodeCommand(admin.RoleReflector, func(path string) (config.Reflector, error) {
+	command := newNodeCommand(api.RoleReflector, func(path string) (config.Reflector, error) {
 		if path != "" {
 			return config.LoadReflector(path)
 		}
@@ -121,7 +121,7 @@ func completeReflectorFlags(settings config.Reflector, allowed []string, md5KeyF
 }
 
 func newSwitchCommand() *cobra.Command {
-	command := newNodeCommand(admin.RoleSwitch, config.LoadSwitch, daemon.Runner{JoinLab: member.Join}.RunSwitch)
+	command := newNodeCommand(api.RoleSwitch, config.LoadSwitch, daemon.Runner{JoinLab: member.Join}.RunSwitch)
 	command.Short = "Run an edge switch"
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command

@@ -15,10 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/ops/operator"
 
-	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/daemon"
 	"bilvane.example/evpn/internal/lab/control"
@@ -98,12 +99,12 @@ func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
 	waitForOutput(t, "show es --rack 3 --admin reflector.sock", result.ExitNegative, "no Ethernet segment")
 
 	_, output := runCommandLine("show status --json --admin reflector.sock")
-	var answers []operator.Answer[admin.Status]
+	var answers []operator.Answer[api.Status]
 	if err := json.Unmarshal([]byte(output), &answers); err != nil || len(answers) != 1 || answers[0].Result.AddressCount != 2 {
 		t.Errorf("show status --json printed %s (%v)", output, err)
 	}
 
-	client := control.NodeClient{Client: admin.NewClient("switch.sock")}
+	client := control.NodeClient{Client: client.NewUnix("switch.sock")}
 	if err := client.WriteCheckpoint(t.Context()); err == nil {
 		t.Error("a node outside a lab served a lab operation")
 	}

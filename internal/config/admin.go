@@ -1,6 +1,6 @@
 package config
 
-import "bilvane.example/evpn/internal/core/fabric"
+import "bilvane.example/evpn/api/fabric"
 
 // HasAdminListen reports whether the node serves the admin API over TCP.
 func (process *Process) HasAdminListen() bool { return process.AdminListen != fabric.Endpoint{} }

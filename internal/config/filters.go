@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // Filter makes a reflector send a standard speaker only the routes with one of RouteTargets, and the type 4 routes of its Ethernet segments.

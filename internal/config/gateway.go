@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Gateway makes a reflector translate between fabric records and the routes of standard speakers.

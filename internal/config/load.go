@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"path/filepath"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // DefaultListen is the endpoint of a node whose configuration omits listen.

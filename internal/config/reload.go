@@ -9,16 +9,9 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-)
 
-// Change is one setting that differs between two configurations. An absent value is empty.
-type Change struct {
-	Key  string `json:"key"`
-	From string `json:"from"`
-	To   string `json:"to"`
-	// NeedsRestart means that a running node cannot apply the change.
-	NeedsRestart bool `json:"needs_restart"`
-}
+	"bilvane.example/evpn/api"
+)
 
 // MergeReloadable returns edge with those settings of next that a running switch can take.
 func (edge Switch) MergeReloadable(next Switch) Switch {
@@ -82,7 +75,7 @@ type Reloadable[Settings any] interface {
 }
 
 // ListChanges returns the differences between running and next, in the order of their keys.
-func ListChanges[Settings Reloadable[Settings]](running, next Settings) (changes []Change, err error) {
+func ListChanges[Settings Reloadable[Settings]](running, next Settings) (changes []api.ConfigChange, err error) {
 	before, after, merged := map[string]string{}, map[string]string{}, map[string]string{}
 	for index, settings := range []Settings{running, next, running.MergeReloadable(next)} {
 		var tree yaml.Node
@@ -95,7 +88,7 @@ func ListChanges[Settings Reloadable[Settings]](running, next Settings) (changes
 	maps.Copy(keys, after)
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if before[key] != after[key] {
-			changes = append(changes, Change{Key: key[1:], From: before[key], To: after[key], NeedsRestart: merged[key] != after[key]})
+			changes = append(changes, api.ConfigChange{Key: key[1:], From: before[key], To: after[key], NeedsRestart: merged[key] != after[key]})
 		}
 	}
 	return changes, nil

@@ -4,14 +4,15 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func TestChangesNameListElementsByIdentity(t *testing.T) {
 	first, second := Peer{RouterID: 1, Address: DefaultListen}, Peer{RouterID: 2, Address: DefaultListen}
 	running := Switch{Reflectors: []Peer{first, second}, Links: []Link{{Rack: 5, Address: DefaultListen}, {Rack: 6, Address: DefaultListen}}}
 	next := Switch{Reflectors: []Peer{second, first}, Links: running.Links[1:], Router: Router{Site: 1}}
-	expected := []Change{
+	expected := []api.ConfigChange{
 		{Key: "links[5].address", From: "127.0.0.1:1790"},
 		{Key: "reflectors", From: "0.0.0.1,0.0.0.2", To: "0.0.0.2,0.0.0.1"},
 		{Key: "site", From: "0", To: "1", NeedsRestart: true},

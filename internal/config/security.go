@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // TLS names the files for mutual TLS between switches and reflectors. The zero value turns it off.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func parsePrefixes(text string) (prefixes []netip.Prefix) {

@@ -3,7 +3,7 @@ package config
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // KeepRemoved makes the configuration between two others: it has what the next one adds, and still has what

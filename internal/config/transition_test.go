@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func listPeers(numbers ...int) (peers []Peer) {

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const (

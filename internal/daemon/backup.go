@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/sys/backup"
 	"bilvane.example/evpn/internal/sys/store"
@@ -23,7 +23,7 @@ const (
 
 func (process *process) handleBackup(machine *reflector.Reflector, disk *store.Store, dataDirectory string) {
 	var mutex sync.Mutex
-	process.admin.HandleBackup(func(ctx context.Context, request admin.BackupRequest, output io.Writer) error {
+	process.admin.HandleBackup(func(ctx context.Context, request api.BackupRequest, output io.Writer) error {
 		if !mutex.TryLock() {
 			return errors.New("another backup is in progress")
 		}

@@ -4,13 +4,14 @@ import (
 	"context"
 	"slices"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
 func (process *process) handleBindingQueries(machine router) {
-	admin.ListBindings.Handle(process.admin, func(ctx context.Context, filter admin.AddressFilter) (records []fabric.Binding, err error) {
+	admin.Handle(process.admin, api.ListBindings, func(ctx context.Context, filter api.AddressFilter) (records []fabric.Binding, err error) {
 		if err := filter.Validate(); err != nil {
 			return nil, err
 		}

@@ -12,9 +12,10 @@ import (
 	"slices"
 	"sync"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/sys/atomicfile"
@@ -29,9 +30,9 @@ const drainSuffix = ".drain"
 type drainState struct {
 	IsDrained bool            `json:"drained"`
 	Racks     []fabric.RackID `json:"racks,omitempty"`
-	// Temporary is admin.Status.TemporaryDrains.
+	// Temporary is api.Status.TemporaryDrains.
 	Temporary []fabric.RackID `json:"temporary,omitempty"`
-	// Permanent is admin.Status.PermanentDrains.
+	// Permanent is api.Status.PermanentDrains.
 	Permanent []fabric.RackID `json:"permanent,omitempty"`
 }
 
@@ -42,7 +43,7 @@ func (state drainState) hasDrain(rack fabric.RackID) bool {
 
 // drainable is a state machine as the operator drains it. Its methods run on the event loop, or before it.
 type drainable interface {
-	applyDrain(now fabric.Instant, request admin.DrainRequest) error
+	applyDrain(now fabric.Instant, request api.DrainRequest) error
 	getDrainState() drainState
 }
 
@@ -67,7 +68,7 @@ func (file *drainFile) getState() drainState {
 }
 
 // applyRequest runs on the event loop.
-func (file *drainFile) applyRequest(now fabric.Instant, request admin.DrainRequest) error {
+func (file *drainFile) applyRequest(now fabric.Instant, request api.DrainRequest) error {
 	wasDrained := file.getState().hasDrain(request.Rack)
 	if request.IsTemporary && !request.IsDrained && !slices.Contains(file.temporary, request.Rack) {
 		return nil
@@ -86,15 +87,15 @@ func (file *drainFile) applyRequest(now fabric.Instant, request admin.DrainReque
 	return nil
 }
 
-// handleDrain restores the drains saved at path, and serves admin.SetDrain.
+// handleDrain restores the drains saved at path, and serves api.SetDrain.
 func (process *process) handleDrain(target drainable, path string) error {
 	file, logger := &drainFile{process: process, target: target, path: path}, process.environment.Logger
 	if err := file.restoreState(); err != nil {
 		return err
 	}
 	process.drain = file
-	admin.SetDrain.Handle(process.admin, func(_ context.Context, request admin.DrainRequest) (result admin.DrainResult, err error) {
-		if _, err := callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, file.applyRequest(now, request) }); err != nil {
+	admin.Handle(process.admin, api.SetDrain, func(_ context.Context, request api.DrainRequest) (result api.DrainResult, err error) {
+		if _, err := callOnLoop(process, func(now fabric.Instant) (api.Empty, error) { return api.Empty{}, file.applyRequest(now, request) }); err != nil {
 			return result, err
 		}
 		logger.Info("drain request", "drained", request.IsDrained, "rack", request.Rack)
@@ -132,11 +133,11 @@ func (file *drainFile) restoreState() error {
 	logger := file.process.environment.Logger
 	logger.Info("drain restored", "drained", file.saved.IsDrained, "racks", file.saved.Racks)
 	for _, rack := range file.saved.Racks {
-		if err := file.target.applyDrain(driver.Now(), admin.DrainRequest{IsDrained: true, Rack: rack, IsForced: true}); err != nil {
+		if err := file.target.applyDrain(driver.Now(), api.DrainRequest{IsDrained: true, Rack: rack, IsForced: true}); err != nil {
 			logger.Info("drain of a removed link ignored", "rack", rack)
 		}
 	}
-	return file.target.applyDrain(driver.Now(), admin.DrainRequest{IsDrained: file.saved.IsDrained, IsForced: true})
+	return file.target.applyDrain(driver.Now(), api.DrainRequest{IsDrained: file.saved.IsDrained, IsForced: true})
 }
 
 // saveState writes the present state if it differs from the saved one, and logs a failure.
@@ -166,12 +167,12 @@ type switchDrain struct {
 	isDrainedByOperator, isDrainedByFault bool
 }
 
-func (drain *switchDrain) applyDrain(now fabric.Instant, request admin.DrainRequest) error {
+func (drain *switchDrain) applyDrain(now fabric.Instant, request api.DrainRequest) error {
 	lastLinks := slices.DeleteFunc(drain.machine.ListLastLinks(), func(rack fabric.RackID) bool {
 		return request.Rack != fabric.NoRack && rack != request.Rack
 	})
 	if request.IsDrained && !request.IsForced && len(lastLinks) > 0 {
-		return fmt.Errorf("%s of the racks %v", admin.LastLinkMessage, lastLinks)
+		return fmt.Errorf("%s of the racks %v", api.LastLinkMessage, lastLinks)
 	}
 	if request.Rack != fabric.NoRack {
 		return drain.machine.SetLinkDrained(request.Rack, request.IsDrained)
@@ -195,7 +196,7 @@ type reflectorDrain struct {
 	isDrained bool
 }
 
-func (drain *reflectorDrain) applyDrain(_ fabric.Instant, request admin.DrainRequest) error {
+func (drain *reflectorDrain) applyDrain(_ fabric.Instant, request api.DrainRequest) error {
 	if request.Rack != fabric.NoRack {
 		return fmt.Errorf("rack is %d, but a reflector has no links", request.Rack)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Switches of each commit wrote the files, after `evpn drain --rack 1` and after `evpn drain`.

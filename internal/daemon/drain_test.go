@@ -3,15 +3,15 @@ package daemon
 import (
 	"testing"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 type mockDrainable struct{ state drainState }
 
 func (mock *mockDrainable) getDrainState() drainState { return mock.state }
 
-func (mock *mockDrainable) applyDrain(_ fabric.Instant, request admin.DrainRequest) error {
+func (mock *mockDrainable) applyDrain(_ fabric.Instant, request api.DrainRequest) error {
 	mock.state.IsDrained = request.IsDrained
 	return nil
 }
@@ -19,7 +19,7 @@ func (mock *mockDrainable) applyDrain(_ fabric.Instant, request admin.DrainReque
 func TestTemporaryUndrainKeepsDrainOfOperator(t *testing.T) {
 	for _, isByOperator := range []bool{false, true} {
 		file := &drainFile{target: &mockDrainable{}}
-		for _, request := range []admin.DrainRequest{{IsDrained: true, IsTemporary: true}, {IsDrained: true, IsTemporary: !isByOperator}, {IsTemporary: true}} {
+		for _, request := range []api.DrainRequest{{IsDrained: true, IsTemporary: true}, {IsDrained: true, IsTemporary: !isByOperator}, {IsTemporary: true}} {
 			if err := file.applyRequest(0, request); err != nil {
 				t.Fatal(err)
 			}
@@ -32,7 +32,7 @@ func TestTemporaryUndrainKeepsDrainOfOperator(t *testing.T) {
 
 func TestOnlyRequestMakesDrainPermanent(t *testing.T) {
 	file := &drainFile{target: &mockDrainable{drainState{IsDrained: true}}}
-	for index, request := range []admin.DrainRequest{{IsDrained: true, IsTemporary: true}, {IsDrained: true}, {}, {IsDrained: true, IsTemporary: true}} {
+	for index, request := range []api.DrainRequest{{IsDrained: true, IsTemporary: true}, {IsDrained: true}, {}, {IsDrained: true, IsTemporary: true}} {
 		if err := file.applyRequest(0, request); err != nil {
 			t.Fatal(err)
 		}

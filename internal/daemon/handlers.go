@@ -7,8 +7,9 @@ import (
 	"runtime"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/release"
 	"bilvane.example/evpn/internal/replication/table"
@@ -25,31 +26,31 @@ func callOnLoop[Result any](process *process, function func(now fabric.Instant) 
 
 // handleQuery serves operation from the event loop. The response is encoded on another goroutine,
 // so it must not share memory with the state machine.
-func handleQuery[Request, Response any](process *process, operation admin.Operation[Request, Response], query func(fabric.Instant, Request) Response) {
-	operation.Handle(process.admin, func(_ context.Context, request Request) (Response, error) {
+func handleQuery[Request, Response any](process *process, operation api.Operation[Request, Response], query func(fabric.Instant, Request) Response) {
+	admin.Handle(process.admin, operation, func(_ context.Context, request Request) (Response, error) {
 		return callOnLoop(process, func(now fabric.Instant) (Response, error) { return query(now, request), nil })
 	})
 }
 
 // handleCommand serves an operation without a response from the event loop.
-func handleCommand[Request any](process *process, operation admin.Operation[Request, admin.Empty], command func(fabric.Instant, Request) error) {
-	operation.Handle(process.admin, func(_ context.Context, request Request) (admin.Empty, error) {
-		return callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, command(now, request) })
+func handleCommand[Request any](process *process, operation api.Operation[Request, api.Empty], command func(fabric.Instant, Request) error) {
+	admin.Handle(process.admin, operation, func(_ context.Context, request Request) (api.Empty, error) {
+		return callOnLoop(process, func(now fabric.Instant) (api.Empty, error) { return api.Empty{}, command(now, request) })
 	})
 }
 
-// handleStatus serves admin.GetStatus. getStatus fills in the fields that depend on the role, and
+// handleStatus serves api.GetStatus. getStatus fills in the fields that depend on the role, and
 // returns the state machine's own status as detail.
-func (process *process) handleStatus(getStatus func(now fabric.Instant) (status admin.Status, detail any)) {
+func (process *process) handleStatus(getStatus func(now fabric.Instant) (status api.Status, detail any)) {
 	process.admin.HandleHealth("/healthz", func() error { return process.driver.Do(func(fabric.Instant) {}) })
 	process.admin.HandleHealth("/readyz", func() error {
-		_, err := callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) {
+		_, err := callOnLoop(process, func(now fabric.Instant) (api.Empty, error) {
 			status, _ := getStatus(now)
-			return admin.Empty{}, status.CheckReadiness(false)
+			return api.Empty{}, status.CheckReadiness(false)
 		})
 		return err
 	})
-	admin.GetStatus.Handle(process.admin, func(context.Context, admin.Empty) (status admin.Status, err error) {
+	admin.Handle(process.admin, api.GetStatus, func(context.Context, api.Empty) (status api.Status, err error) {
 		var detail any
 		if err := process.driver.Do(func(now fabric.Instant) {
 			if status, detail = getStatus(now); process.tls != nil {
@@ -63,7 +64,7 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 			return status, err
 		}
 		status.Role, status.Name, status.Version, status.PID = process.role, process.name, release.GetVersion(), os.Getpid()
-		status.SessionVersion, status.FeatureLevel = admin.CurrentSessionVersion, admin.FeatureLevel
+		status.SessionVersion, status.FeatureLevel = admin.CurrentSessionVersion, api.FeatureLevel
 		status.RouterID, status.Site = process.router.RouterID, process.router.Site
 		status.UptimeSeconds = driver.Now().Sub(process.startedAt).Round(time.Millisecond).Seconds()
 		if process.credentials != nil {
@@ -80,9 +81,9 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 // router is a switch or a reflector.
 type router interface {
 	node.TableReader
-	GetPeers(now fabric.Instant) []node.PeerInfo
-	GetEthernetSegments(selected ...fabric.RackID) []node.EthernetSegmentInfo
-	GetAddress(key fabric.Key) (node.AddressInfo, bool)
+	GetPeers(now fabric.Instant) []api.PeerInfo
+	GetEthernetSegments(selected ...fabric.RackID) []api.EthernetSegmentInfo
+	GetAddress(key fabric.Key) (api.AddressInfo, bool)
 	// GetTable returns the stored records, which a response passes through GetAddressView.
 	GetTable(vni fabric.VNI) *table.Segment
 	GetAddressView() fabric.AddressView
@@ -92,11 +93,11 @@ type router interface {
 
 func (process *process) handleInspection(machine router) {
 	process.handleTableQueries(machine)
-	handleQuery(process, admin.GetPeers, func(now fabric.Instant, _ admin.Empty) []node.PeerInfo { return machine.GetPeers(now) })
-	handleQuery(process, admin.GetEthernetSegments, func(_ fabric.Instant, filter admin.RackFilter) []node.EthernetSegmentInfo {
+	handleQuery(process, api.GetPeers, func(now fabric.Instant, _ api.Empty) []api.PeerInfo { return machine.GetPeers(now) })
+	handleQuery(process, api.GetEthernetSegments, func(_ fabric.Instant, filter api.RackFilter) []api.EthernetSegmentInfo {
 		return machine.GetEthernetSegments(filter.Racks...)
 	})
-	admin.GetAddress.Handle(process.admin, func(ctx context.Context, key fabric.Key) (found *node.AddressInfo, err error) {
+	admin.Handle(process.admin, api.GetAddress, func(ctx context.Context, key fabric.Key) (found *api.AddressInfo, err error) {
 		err = process.readCompleteTable(ctx, machine, key.VNI, func() {
 			if info, isKnown := machine.GetAddress(key); isKnown {
 				found = &info

@@ -3,9 +3,10 @@ package daemon
 import (
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
 )
@@ -19,7 +20,7 @@ type Runner struct {
 // Node describes a starting node to its lab.
 type Node struct {
 	Settings config.Process
-	Role     admin.Role
+	Role     api.Role
 	// RouterID is zero for a rack process.
 	RouterID  fabric.RouterID
 	StartedAt fabric.Instant
@@ -54,6 +55,6 @@ func CallOnLoop[Result any](self Node, function func(now fabric.Instant) (Result
 }
 
 // HandleCommand serves an operation without a response from the event loop of self.
-func HandleCommand[Request any](self Node, operation admin.Operation[Request, admin.Empty], command func(fabric.Instant, Request) error) {
+func HandleCommand[Request any](self Node, operation api.Operation[Request, api.Empty], command func(fabric.Instant, Request) error) {
 	handleCommand(self.process, operation, command)
 }

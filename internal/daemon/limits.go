@@ -1,6 +1,9 @@
 package daemon
 
-import "bilvane.example/evpn/internal/config"
+import (
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/internal/config"
+)
 
 // copyLimits returns settings with the limits of source. A rack process has none.
 func copyLimits[Settings config.Reloadable[Settings]](settings, source Settings) Settings {
@@ -14,7 +17,7 @@ func copyLimits[Settings config.Reloadable[Settings]](settings, source Settings)
 }
 
 // compareFileLimits returns admin.ConfigResult.FileLimitChanges for next.
-func (service *reloader[Settings]) compareFileLimits(next Settings) []config.Change {
+func (service *reloader[Settings]) compareFileLimits(next Settings) []api.ConfigChange {
 	if _, isRack := any(next).(config.RackHost); isRack {
 		return nil
 	}
@@ -26,5 +29,5 @@ func (service *reloader[Settings]) compareFileLimits(next Settings) []config.Cha
 	if err != nil {
 		return nil
 	}
-	return append([]config.Change{}, changes...)
+	return append([]api.ConfigChange{}, changes...)
 }

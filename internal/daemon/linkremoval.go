@@ -3,9 +3,9 @@ package daemon
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge"
 )
 
@@ -21,7 +21,7 @@ func (removal linkRemoval) prepare(next config.Switch) (finish func(), refusal e
 	setDrains := func(now fabric.Instant, isDrained bool) {
 		for _, rack := range drainedRacks {
 			// Only a link that no longer exists fails.
-			_ = removal.process.drain.applyRequest(now, admin.DrainRequest{IsDrained: isDrained, Rack: rack, IsTemporary: true, IsForced: true})
+			_ = removal.process.drain.applyRequest(now, api.DrainRequest{IsDrained: isDrained, Rack: rack, IsTemporary: true, IsForced: true})
 		}
 	}
 	finish = func() {
@@ -29,7 +29,7 @@ func (removal linkRemoval) prepare(next config.Switch) (finish func(), refusal e
 		_ = removal.process.driver.Do(func(now fabric.Instant) { setDrains(now, false) })
 		_ = removal.process.drain.saveState()
 	}
-	_, refusal = callOnLoop(removal.process, func(now fabric.Instant) (_ admin.Empty, err error) {
+	_, refusal = callOnLoop(removal.process, func(now fabric.Instant) (_ api.Empty, err error) {
 		racks, err = removal.machine.ListLinksToDrain(next)
 		for _, rack := range racks {
 			if !removal.process.drain.getState().hasDrain(rack) {
@@ -37,14 +37,14 @@ func (removal linkRemoval) prepare(next config.Switch) (finish func(), refusal e
 			}
 		}
 		setDrains(now, true)
-		return admin.Empty{}, err
+		return api.Empty{}, err
 	})
 	if refusal != nil {
 		return finish, refusal
 	}
 	if len(racks) > 0 {
-		time.Sleep(admin.LinkRemovalTime)
+		time.Sleep(api.LinkRemovalTime)
 	}
-	_, refusal = callOnLoop(removal.process, func(fabric.Instant) (admin.Empty, error) { return admin.Empty{}, removal.machine.CheckConsent(next) })
+	_, refusal = callOnLoop(removal.process, func(fabric.Instant) (api.Empty, error) { return api.Empty{}, removal.machine.CheckConsent(next) })
 	return finish, refusal
 }

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // resources is what a node takes from its host at its start. A zero field is unused.

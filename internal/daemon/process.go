@@ -10,9 +10,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/sys/driver"
 	"bilvane.example/evpn/internal/sys/mtls"
@@ -25,7 +26,7 @@ type process struct {
 	dataDirectory string
 
 	settings    config.Process
-	role        admin.Role
+	role        api.Role
 	router      config.Router
 	name        string
 	startedAt   fabric.Instant
@@ -46,7 +47,7 @@ type process struct {
 }
 
 // openProcess binds the node's sockets. router is empty for a rack process.
-func (runner Runner) openProcess(settings config.Process, role admin.Role, router config.Router, logger *slog.Logger, md5Keys ...driver.MD5Key) (*process, error) {
+func (runner Runner) openProcess(settings config.Process, role api.Role, router config.Router, logger *slog.Logger, md5Keys ...driver.MD5Key) (*process, error) {
 	if settings.Lab != nil && runner.JoinLab == nil {
 		return nil, errors.New("the lab setting is not supported by this program")
 	}
@@ -58,7 +59,7 @@ func (runner Runner) openProcess(settings config.Process, role admin.Role, route
 		name = settings.Listen.String()
 	}
 	logger = logger.With("node", name)
-	sockets, err := driver.Open(driver.Options{Listen: settings.Listen, HasListener: role == admin.RoleReflector, MD5Keys: md5Keys, HasPacing: role == admin.RoleSwitch})
+	sockets, err := driver.Open(driver.Options{Listen: settings.Listen, HasListener: role == api.RoleReflector, MD5Keys: md5Keys, HasPacing: role == api.RoleSwitch})
 	if err != nil {
 		return nil, err
 	}

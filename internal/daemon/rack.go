@@ -5,11 +5,12 @@ import (
 	"errors"
 	"log/slog"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/driver"
@@ -17,7 +18,7 @@ import (
 
 // RunRackHost runs a process that hosts racks until ctx is canceled.
 func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Logger) (err error) {
-	process, err := runner.openProcess(settings.Process, admin.RoleRack, config.Router{}, logger)
+	process, err := runner.openProcess(settings.Process, api.RoleRack, config.Router{}, logger)
 	if err != nil {
 		return err
 	}
@@ -66,11 +67,11 @@ func (process *process) startAgent(host *rack.Host, settings config.RackHost) (s
 }
 
 func (process *process) handleRackQueries(host *rack.Host) {
-	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
+	process.handleStatus(func(now fabric.Instant) (api.Status, any) {
 		detail := host.GetStatus(now)
-		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.VMCount}, detail
+		return api.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.VMCount}, detail
 	})
-	admin.SelectIngress.Handle(process.admin, func(_ context.Context, request admin.TraceRequest) (fabric.RouterID, error) {
+	admin.Handle(process.admin, api.SelectIngress, func(_ context.Context, request api.TraceRequest) (fabric.RouterID, error) {
 		var decoded packet.Packet
 		if packet.Decode(request.Datagram, &decoded) != nil || decoded.Kind != packet.KindLinkFrame {
 			return 0, errors.New("datagram: expected a link frame")
@@ -79,9 +80,9 @@ func (process *process) handleRackQueries(host *rack.Host) {
 			return host.SelectSwitch(now, decoded.Rack, decoded.Frame), nil
 		})
 	})
-	handleQuery(process, admin.GetLinks, func(fabric.Instant, admin.Empty) (links []admin.Link) {
+	handleQuery(process, api.GetLinks, func(fabric.Instant, api.Empty) (links []api.Link) {
 		for _, link := range host.GetLinks() {
-			links = append(links, admin.Link{
+			links = append(links, api.Link{
 				Rack: link.Rack, Switch: link.Switch, State: link.State.String(),
 				HasCarrier: link.HasCarrier, RemoteBFDState: link.RemoteBFDState.String(),
 			})

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"log/slog"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/sys/driver"
@@ -19,7 +19,7 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	if err != nil {
 		return err
 	}
-	process, err := runner.openProcess(settings.Process, admin.RoleReflector, settings.Router, logger, md5Keys...)
+	process, err := runner.openProcess(settings.Process, api.RoleReflector, settings.Router, logger, md5Keys...)
 	if err != nil {
 		return err
 	}
@@ -45,11 +45,11 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 		return nil
 	}
 
-	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
+	process.handleStatus(func(now fabric.Instant) (api.Status, any) {
 		detail := machine.GetStatus(now)
 		detail.Reasons = disk.addFailure(detail.Reasons)
 		detail.IsSettled = len(detail.Reasons) == 0
-		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount}, detail
+		return api.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount}, detail
 	})
 	process.handleInspection(machine)
 	handleReload(process, settings, config.LoadReflector, machine.Reconfigure)
@@ -58,8 +58,8 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	if err := process.handleDrain(&reflectorDrain{machine: machine}, getReflectorDrainPath(settings)); err != nil {
 		return err
 	}
-	handleQuery(process, admin.ListChanges, func(_ fabric.Instant, key fabric.Key) []node.AddressChange { return machine.GetChanges(key) })
-	handleQuery(process, admin.ListBFDSessions, func(now fabric.Instant, _ admin.Empty) []node.BFDSessionInfo {
+	handleQuery(process, api.ListChanges, func(_ fabric.Instant, key fabric.Key) []api.AddressChange { return machine.GetChanges(key) })
+	handleQuery(process, api.ListBFDSessions, func(now fabric.Instant, _ api.Empty) []api.BFDSessionInfo {
 		return listPeerSessions(machine.GetPeers(now))
 	})
 	if process.lab != nil {

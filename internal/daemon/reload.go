@@ -13,9 +13,10 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/sys/atomicfile"
 	"bilvane.example/evpn/internal/sys/driver"
 )
@@ -31,29 +32,29 @@ type reloader[Settings config.Reloadable[Settings]] struct {
 	observeInstall func(Settings)
 	// checkSuccessor returns why the settings of the next start must not replace the running ones.
 	checkSuccessor func(running, next Settings) error
-	// prepareFile, unless nil, precedes the application of a file by admin.LoadConfig. finish follows that, or the refusal.
+	// prepareFile, unless nil, precedes the application of a file by api.LoadConfig. finish follows that, or the refusal.
 	prepareFile func(Settings) (finish func(), refusal error)
 	mutex       sync.Mutex
 	running     Settings
 }
 
-// handleReload serves admin.LoadConfig and admin.InstallConfig.
+// handleReload serves api.LoadConfig and api.InstallConfig.
 func handleReload[Settings config.Reloadable[Settings]](
 	process *process, running Settings, load func(string) (Settings, error), apply func(fabric.Instant, Settings) error,
 ) *reloader[Settings] {
 	service := &reloader[Settings]{process: process, load: load, apply: apply, running: running, checkSuccessor: func(_, _ Settings) error { return nil }}
 	process.checkNextStart = service.checkNextStart
-	admin.LoadConfig.Handle(process.admin, service.loadFile)
-	admin.InstallConfig.Handle(process.admin, service.installContent)
+	admin.Handle(process.admin, api.LoadConfig, service.loadFile)
+	admin.Handle(process.admin, api.InstallConfig, service.installContent)
 	return service
 }
 
 // listChanges also compares the contents of the TCP-MD5 key files, which a reflector reads only at its start.
-func (service *reloader[Settings]) listChanges(next Settings) ([]config.Change, error) {
+func (service *reloader[Settings]) listChanges(next Settings) ([]api.ConfigChange, error) {
 	changes, err := config.ListChanges(service.running, next)
 	reflector, _ := any(next).(config.Reflector)
 	merged, _ := any(service.mergeReloadable(next)).(config.Reflector)
-	if index := slices.IndexFunc(changes, func(change config.Change) bool { return change.Key == "allow" }); index >= 0 {
+	if index := slices.IndexFunc(changes, func(change api.ConfigChange) bool { return change.Key == "allow" }); index >= 0 {
 		changes[index].NeedsRestart = !slices.Equal(merged.Allow, reflector.Allow)
 	}
 	keyChanges, _ := service.listKeyChanges(next)
@@ -61,14 +62,14 @@ func (service *reloader[Settings]) listChanges(next Settings) ([]config.Change, 
 }
 
 // listKeyChanges omits an unreadable key, which CheckFiles reports, because it must not block another change.
-func (service *reloader[Settings]) listKeyChanges(next Settings) (changes []config.Change, hasUnreadableKey bool) {
+func (service *reloader[Settings]) listKeyChanges(next Settings) (changes []api.ConfigChange, hasUnreadableKey bool) {
 	reflector, _ := any(next).(config.Reflector)
 	for _, entry := range reflector.MD5Keys {
 		index := slices.IndexFunc(service.process.md5Keys, func(used driver.MD5Key) bool { return used.Prefix == entry.Prefix })
 		if keys, err := readMD5Keys([]config.MD5Key{entry}); err != nil {
 			hasUnreadableKey = true
 		} else if index >= 0 && !bytes.Equal(keys[0].Key, service.process.md5Keys[index].Key) {
-			changes = append(changes, config.Change{Key: fmt.Sprintf("tcp_md5[%v]", entry.Prefix), From: "(the key at the start)", To: "(another key)", NeedsRestart: true})
+			changes = append(changes, api.ConfigChange{Key: fmt.Sprintf("tcp_md5[%v]", entry.Prefix), From: "(the key at the start)", To: "(another key)", NeedsRestart: true})
 		}
 	}
 	return changes, hasUnreadableKey
@@ -96,7 +97,7 @@ func (service *reloader[Settings]) checkNextStart() error {
 	return nil
 }
 
-func (service *reloader[Settings]) loadFile(_ context.Context, request admin.ConfigRequest) (result admin.ConfigResult, err error) {
+func (service *reloader[Settings]) loadFile(_ context.Context, request api.ConfigRequest) (result api.ConfigResult, err error) {
 	// Opening a FIFO would block with the mutex held.
 	if info, err := os.Stat(request.Path); !filepath.IsAbs(request.Path) || err == nil && !info.Mode().IsRegular() {
 		return result, fmt.Errorf("path %q: expected the absolute path of a regular file", request.Path)
@@ -110,7 +111,7 @@ func (service *reloader[Settings]) loadFile(_ context.Context, request admin.Con
 	if err != nil || !request.ShouldApply {
 		return result, err
 	}
-	if index := slices.IndexFunc(result.Changes, func(change config.Change) bool { return change.NeedsRestart }); index >= 0 {
+	if index := slices.IndexFunc(result.Changes, func(change api.ConfigChange) bool { return change.NeedsRestart }); index >= 0 {
 		result.Refusal = "the change of " + result.Changes[index].Key + " needs a restart"
 		return result, nil
 	}
@@ -127,7 +128,7 @@ func (service *reloader[Settings]) loadFile(_ context.Context, request admin.Con
 
 // installContent loads the content from a temporary file beside the node's own. So relative paths mean the
 // same as at the next start, and even a comparison shows whether the file can be replaced.
-func (service *reloader[Settings]) installContent(_ context.Context, request admin.InstallRequest) (result admin.ConfigResult, err error) {
+func (service *reloader[Settings]) installContent(_ context.Context, request api.InstallRequest) (result api.ConfigResult, err error) {
 	if err := request.Phase.Validate(); err != nil {
 		return result, err
 	}
@@ -156,10 +157,10 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	if err := service.checkSuccessor(service.running, next); err != nil {
 		return result, err
 	}
-	isTransition := request.Phase == admin.PhaseAdd || request.Phase == admin.PhaseDropReflectors
+	isTransition := request.Phase == api.PhaseAdd || request.Phase == api.PhaseDropReflectors
 	if isTransition {
 		kept := service.running
-		if edge, isSwitch := any(&kept).(*config.Switch); isSwitch && request.Phase == admin.PhaseDropReflectors {
+		if edge, isSwitch := any(&kept).(*config.Switch); isSwitch && request.Phase == api.PhaseDropReflectors {
 			edge.Reflectors = nil
 		}
 		next = next.KeepRemoved(kept)
@@ -175,7 +176,7 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 			return result, err
 		}
 	}
-	if result.Changes, err = service.listChanges(applied); err != nil || request.Phase == admin.PhaseCompare {
+	if result.Changes, err = service.listChanges(applied); err != nil || request.Phase == api.PhaseCompare {
 		return result, err
 	}
 	if isTransition && len(result.Changes) == 0 {
@@ -213,7 +214,7 @@ func (service *reloader[Settings]) rewriteFile(pending *atomicfile.Pending, sett
 }
 
 // applyReloadable applies those settings of next that need no restart, and records the outcome in result.
-func (service *reloader[Settings]) applyReloadable(next Settings, result admin.ConfigResult) (admin.ConfigResult, error) {
+func (service *reloader[Settings]) applyReloadable(next Settings, result api.ConfigResult) (api.ConfigResult, error) {
 	process, merged := service.process, service.mergeReloadable(next)
 	err := process.driver.Do(func(now fabric.Instant) {
 		if refusal := service.apply(now, merged); refusal != nil {

@@ -9,34 +9,35 @@ import (
 	"os/exec"
 	"syscall"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/admin"
 )
 
-// ErrRestart is in the result of a node that has stopped for admin.RestartProcess. The caller then calls Reexecute.
+// ErrRestart is in the result of a node that has stopped for api.RestartProcess. The caller then calls Reexecute.
 var ErrRestart = errors.New("restart requested")
 
-// handleRestart serves admin.RestartProcess, which calls stop. It refuses while the binary at the process's
+// handleRestart serves api.RestartProcess, which calls stop. It refuses while the binary at the process's
 // path does not run or rejects the configuration file, or that names what this host lacks, since the node would then stay down.
 func (process *process) handleRestart(stop context.CancelCauseFunc) {
-	admin.RestartProcess.Handle(process.admin, func(ctx context.Context, _ admin.Empty) (admin.Empty, error) {
+	admin.Handle(process.admin, api.RestartProcess, func(ctx context.Context, _ api.Empty) (api.Empty, error) {
 		arguments := []string{"config", "validate", string(process.role), process.settings.Path}
 		if process.settings.Path == "" {
 			arguments = []string{"version"}
 		}
 		check := exec.CommandContext(ctx, os.Args[0], arguments...)
 		if output, err := check.CombinedOutput(); err != nil {
-			return admin.Empty{}, fmt.Errorf("not restarting, because %q failed: %w: %s", check, err, bytes.TrimSpace(output))
+			return api.Empty{}, fmt.Errorf("not restarting, because %q failed: %w: %s", check, err, bytes.TrimSpace(output))
 		}
 		if err := process.checkNextSessionVersion(ctx); err != nil {
-			return admin.Empty{}, fmt.Errorf("not restarting with %s: %w", os.Args[0], err)
+			return api.Empty{}, fmt.Errorf("not restarting with %s: %w", os.Args[0], err)
 		}
 		if process.checkNextStart != nil {
 			if err := process.checkNextStart(); err != nil {
-				return admin.Empty{}, fmt.Errorf("not restarting with %s: %w", process.settings.Path, err)
+				return api.Empty{}, fmt.Errorf("not restarting with %s: %w", process.settings.Path, err)
 			}
 		}
 		stop(ErrRestart)
-		return admin.Empty{}, nil
+		return api.Empty{}, nil
 	})
 }
 

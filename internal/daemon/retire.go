@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -18,21 +18,21 @@ import (
 const withdrawalCommitTimeout = time.Second
 
 func (process *process) handleRetirement(machine *reflector.Reflector) {
-	admin.Retire.Handle(process.admin, func(ctx context.Context, request admin.RetireRequest) (admin.RetireResult, error) {
+	admin.Handle(process.admin, api.Retire, func(ctx context.Context, request api.RetireRequest) (api.RetireResult, error) {
 		result, err := process.retire(ctx, machine, request)
 		if err == nil && !request.IsDryRun {
 			process.commitWithdrawals(ctx, machine)
 		}
 		return result, err
 	})
-	admin.ForgetAddress.Handle(process.admin, func(ctx context.Context, request admin.ForgetRequest) (admin.Empty, error) {
-		_, err := callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) {
-			return admin.Empty{}, process.forgetAddress(now, machine, request)
+	admin.Handle(process.admin, api.ForgetAddress, func(ctx context.Context, request api.ForgetRequest) (api.Empty, error) {
+		_, err := callOnLoop(process, func(now fabric.Instant) (api.Empty, error) {
+			return api.Empty{}, process.forgetAddress(now, machine, request)
 		})
 		if err == nil {
 			process.commitWithdrawals(ctx, machine)
 		}
-		return admin.Empty{}, err
+		return api.Empty{}, err
 	})
 }
 
@@ -51,7 +51,7 @@ func (process *process) commitWithdrawals(ctx context.Context, machine *reflecto
 	}
 }
 
-func (process *process) forgetAddress(now fabric.Instant, machine *reflector.Reflector, request admin.ForgetRequest) error {
+func (process *process) forgetAddress(now fabric.Instant, machine *reflector.Reflector, request api.ForgetRequest) error {
 	info, isKnown := machine.GetAddress(request.Key)
 	if isKnown && !info.IsWithdrawn() {
 		if info.Sequence > request.Sequence {
@@ -60,16 +60,16 @@ func (process *process) forgetAddress(now fabric.Instant, machine *reflector.Ref
 		process.environment.Logger.Info("address forgotten", "vni", request.VNI, "mac", request.MAC, "rack", info.Rack)
 		machine.WithdrawAddress(now, info.Address)
 		// A switch of the rack keeps the bindings if the VM still answers, and otherwise lets them time out.
-		if !slices.ContainsFunc(info.Members, func(member node.MemberInfo) bool { return member.IsReachable }) {
+		if !slices.ContainsFunc(info.Members, func(member api.MemberInfo) bool { return member.IsReachable }) {
 			machine.WithdrawUnusedBindings(now, machine.GetTable(info.VNI), func(binding *fabric.Binding) bool { return binding.MAC == info.MAC })
 		}
 	}
 	return nil
 }
 
-func (process *process) retire(ctx context.Context, machine *reflector.Reflector, request admin.RetireRequest) (result admin.RetireResult, err error) {
+func (process *process) retire(ctx context.Context, machine *reflector.Reflector, request api.RetireRequest) (result api.RetireResult, err error) {
 	isInvalid := func(rack fabric.RackID) bool { return rack == fabric.NoRack || rack > fabric.MaxRackID }
-	if slices.ContainsFunc(request.Links, func(link admin.LinkID) bool { return isInvalid(link.Rack) || link.Switch == 0 }) {
+	if slices.ContainsFunc(request.Links, func(link api.LinkID) bool { return isInvalid(link.Rack) || link.Switch == 0 }) {
 		return result, fmt.Errorf("links is %v: expected a switch, and a rack from 1 to %d, in each", request.Links, fabric.MaxRackID)
 	}
 	if slices.ContainsFunc(request.Racks, isInvalid) {
@@ -105,26 +105,26 @@ func (process *process) retire(ctx context.Context, machine *reflector.Reflector
 			return true
 		})
 	}
-	if !request.IsDryRun && result != (admin.RetireResult{}) {
+	if !request.IsDryRun && result != (api.RetireResult{}) {
 		process.environment.Logger.Info("retired", "racks", request.Racks, "switches", request.Switches, "addresses", result.AddressCount, "attachments", result.AttachmentCount)
 	}
 	return result, err
 }
 
 // addUnrecordedLinks returns the Ethernet segments of machine, and one for each of links of which it has no record.
-func addUnrecordedLinks(machine *reflector.Reflector, links []admin.LinkID) []node.EthernetSegmentInfo {
+func addUnrecordedLinks(machine *reflector.Reflector, links []api.LinkID) []api.EthernetSegmentInfo {
 	segments := machine.GetEthernetSegments()
 	for _, link := range links {
 		if !machine.HasAttachment(link.Rack, link.Switch) {
-			member := node.MemberInfo{Switch: link.Switch, State: fabric.LinkDown.String(), IsReachable: machine.IsSwitchReachable(link.Switch)}
-			segments = append(segments, node.EthernetSegmentInfo{Rack: link.Rack, Members: []node.MemberInfo{member}})
+			member := api.MemberInfo{Switch: link.Switch, State: fabric.LinkDown.String(), IsReachable: machine.IsSwitchReachable(link.Switch)}
+			segments = append(segments, api.EthernetSegmentInfo{Rack: link.Rack, Members: []api.MemberInfo{member}})
 		}
 	}
 	return segments
 }
 
 // listRetiredLinks leaves out the links of reachable switches, which only their own configuration removes.
-func listRetiredLinks(segments []node.EthernetSegmentInfo, request admin.RetireRequest) (links []admin.LinkID, err error) {
+func listRetiredLinks(segments []api.EthernetSegmentInfo, request api.RetireRequest) (links []api.LinkID, err error) {
 	for _, segment := range segments {
 		for _, member := range segment.Members {
 			isRetiredRack, isRetiredSwitch := slices.Contains(request.Racks, segment.Rack), slices.Contains(request.Switches, member.Switch)
@@ -134,7 +134,7 @@ func listRetiredLinks(segments []node.EthernetSegmentInfo, request admin.RetireR
 			case isRetiredRack && member.IsReachable && member.State != fabric.LinkDown.String():
 				return nil, fmt.Errorf("rack %d still has a working link to switch %v: migrate its VMs and stop its process first", segment.Rack, member.Switch)
 			case (isRetiredRack || isRetiredSwitch) && !member.IsReachable:
-				links = append(links, admin.LinkID{Rack: segment.Rack, Switch: member.Switch})
+				links = append(links, api.LinkID{Rack: segment.Rack, Switch: member.Switch})
 			}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 )
 
 const (
@@ -28,14 +28,14 @@ const (
 
 // TuneRuntime configures the Go runtime for a process that runs one node of role. The GOMAXPROCS
 // and GOGC environment variables take precedence.
-func TuneRuntime(role admin.Role) {
+func TuneRuntime(role api.Role) {
 	threadCount := runtime.GOMAXPROCS(0)
 	switch role {
-	case admin.RoleSwitch:
+	case api.RoleSwitch:
 		threadCount = 1
-	case admin.RoleRack:
+	case api.RoleRack:
 		threadCount = min(threadCount, 2)
-	case admin.RoleReflector:
+	case api.RoleReflector:
 		// The loop, the store and two writers. Each collection would wake a thread per core, and wait for all of them.
 		threadCount = min(threadCount, 4)
 	}
@@ -43,7 +43,7 @@ func TuneRuntime(role admin.Role) {
 		runtime.GOMAXPROCS(threadCount)
 	}
 	if os.Getenv("GOGC") == "" {
-		if debug.SetGCPercent(defaultGCPercent); role == admin.RoleSwitch {
+		if debug.SetGCPercent(defaultGCPercent); role == api.RoleSwitch {
 			keepHeadroomConstant()
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"fmt"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/sys/driver"
 	"bilvane.example/evpn/internal/sys/mtls"

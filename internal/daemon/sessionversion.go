@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 )
@@ -16,9 +18,9 @@ import (
 const parentStatusTimeout = time.Second
 
 // ReadSessionVersion runs the evpn binary at path. The result is zero for a release that reports none.
-func ReadSessionVersion(ctx context.Context, path string) (admin.SessionVersion, error) {
+func ReadSessionVersion(ctx context.Context, path string) (api.SessionVersion, error) {
 	var reported struct {
-		SessionVersion admin.SessionVersion `json:"session_version,string"`
+		SessionVersion api.SessionVersion `json:"session_version,string"`
 	}
 	output, err := exec.CommandContext(ctx, path, "version", "--json").Output()
 	if err != nil {
@@ -32,7 +34,7 @@ func ReadSessionVersion(ctx context.Context, path string) (admin.SessionVersion,
 
 // checkNextSessionVersion refuses a return to a release without CheckParent.
 func (process *process) checkNextSessionVersion(ctx context.Context) error {
-	if process.role == admin.RoleRack {
+	if process.role == api.RoleRack {
 		return nil
 	}
 	next, err := ReadSessionVersion(ctx, os.Args[0])
@@ -57,7 +59,7 @@ func CheckParent(ctx context.Context, settings any) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, parentStatusTimeout)
 	defer cancel()
-	if status, err := admin.NewClient(socketPath).GetStatus(ctx); err == nil && status.PID == os.Getppid() {
+	if status, err := client.NewUnix(socketPath).GetStatus(ctx); err == nil && status.PID == os.Getppid() {
 		return status.SessionVersion.CheckRestart("the running "+string(status.Role), admin.CurrentSessionVersion)
 	}
 	return nil

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"sync"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/sys/driver"
@@ -97,8 +98,8 @@ func (disk *loopStore) Commit(batch *node.StoreBatch) {
 }
 
 // addFailure adds to the state machine's reasons a failure that no commit has reported to it.
-func (disk *loopStore) addFailure(reasons node.Reasons) node.Reasons {
-	failing := node.Reason{Kind: node.ReasonDiskFailing}
+func (disk *loopStore) addFailure(reasons api.Reasons) api.Reasons {
+	failing := api.Reason{Kind: api.ReasonDiskFailing}
 	reasons.AddIf(disk.GetFailure() != nil && !slices.Contains(reasons, failing), failing)
 	return reasons
 }

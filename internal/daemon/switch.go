@@ -6,16 +6,16 @@ import (
 	"fmt"
 	"log/slog"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
 )
 
 // RunSwitch runs an edge switch until ctx is canceled.
 func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger) (err error) {
-	process, err := runner.openProcess(settings.Process, admin.RoleSwitch, settings.Router, logger)
+	process, err := runner.openProcess(settings.Process, api.RoleSwitch, settings.Router, logger)
 	if err != nil {
 		return err
 	}
@@ -30,9 +30,9 @@ func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logg
 	}
 	machine := edge.New(settings, process.getEnvironment())
 
-	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
+	process.handleStatus(func(now fabric.Instant) (api.Status, any) {
 		detail := machine.GetStatus(now)
-		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount}, detail
+		return api.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount}, detail
 	})
 	process.handleInspection(machine)
 	process.handleSwitchOperations(machine)

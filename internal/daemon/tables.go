@@ -8,8 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/replication/table"
 	"bilvane.example/evpn/internal/sys/driver"
@@ -25,7 +26,7 @@ const completionTimeout, completionPollInterval = 500 * time.Millisecond, 2 * ti
 // readCompleteTable calls read on the event loop while machine.CheckComplete(vni) succeeds, or returns its error.
 func (process *process) readCompleteTable(ctx context.Context, machine router, vni fabric.VNI, read func()) error {
 	for deadline := driver.Now().Add(completionTimeout); ; time.Sleep(completionPollInterval) {
-		_, err := callOnLoop(process, func(fabric.Instant) (empty admin.Empty, err error) {
+		_, err := callOnLoop(process, func(fabric.Instant) (empty api.Empty, err error) {
 			if err = machine.CheckComplete(vni); err == nil {
 				read()
 			}
@@ -82,7 +83,7 @@ func (process *process) scanTablesAt(ctx context.Context, machine router, vni fa
 
 func (process *process) handleTableQueries(machine router) {
 	process.handleBindingQueries(machine)
-	admin.ListAddresses.Handle(process.admin, func(ctx context.Context, filter admin.AddressFilter) (records []fabric.Address, err error) {
+	admin.Handle(process.admin, api.ListAddresses, func(ctx context.Context, filter api.AddressFilter) (records []fabric.Address, err error) {
 		if err := filter.Validate(); err != nil {
 			return nil, err
 		}
@@ -105,7 +106,7 @@ func (process *process) handleTableQueries(machine router) {
 		slices.SortFunc(records, func(left, right fabric.Address) int { return left.Compare(right.Key) })
 		return records, err
 	})
-	admin.ListTenantSegments.Handle(process.admin, func(ctx context.Context, filter admin.TenantSegmentFilter) (summaries []admin.TenantSegment, err error) {
+	admin.Handle(process.admin, api.ListTenantSegments, func(ctx context.Context, filter api.TenantSegmentFilter) (summaries []api.TenantSegment, err error) {
 		err = process.scanTables(ctx, machine, filter.VNI, func(segment *table.Segment) bool {
 			summaries = append(summaries, summarizeSegment(segment, machine.GetAddressView(), filter.VNI != 0))
 			return true
@@ -114,8 +115,8 @@ func (process *process) handleTableQueries(machine router) {
 	})
 }
 
-func summarizeSegment(segment *table.Segment, view fabric.AddressView, listsRacks bool) admin.TenantSegment {
-	summary, racks := admin.TenantSegment{VNI: segment.VNI()}, map[fabric.RackID]bool{}
+func summarizeSegment(segment *table.Segment, view fabric.AddressView, listsRacks bool) api.TenantSegment {
+	summary, racks := api.TenantSegment{VNI: segment.VNI()}, map[fabric.RackID]bool{}
 	segment.ContainsFunc(func(stored *fabric.Address) bool {
 		switch record, isKnown := view.Present(*stored, true); {
 		case !isKnown:
@@ -136,9 +137,9 @@ func summarizeSegment(segment *table.Segment, view fabric.AddressView, listsRack
 }
 
 // listPeerSessions returns the BFD session of each BGP peer that has one.
-func listPeerSessions(peers []node.PeerInfo) (sessions []node.BFDSessionInfo) {
+func listPeerSessions(peers []api.PeerInfo) (sessions []api.BFDSessionInfo) {
 	for _, peer := range peers {
-		session := node.BFDSessionInfo{Peer: peer.RouterID.String(), Address: peer.Address, State: peer.BFD}
+		session := api.BFDSessionInfo{Peer: peer.RouterID.String(), Address: peer.Address, State: peer.BFD}
 		if peer.BFD == "" {
 			session.State = "down"
 		}

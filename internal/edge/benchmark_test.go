@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/node/nodetest"
 	"bilvane.example/evpn/internal/edge/paths"

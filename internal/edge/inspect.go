@@ -3,7 +3,8 @@ package edge
 import (
 	"fmt"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/replication/table"
@@ -15,7 +16,7 @@ type Status struct {
 	IsServing bool            `json:"serving"`
 	// IsSettled means that Reasons is empty. admin.Status carries them in the API.
 	IsSettled      bool              `json:"settled"`
-	Reasons        node.Reasons      `json:"-"`
+	Reasons        api.Reasons       `json:"-"`
 	IsDrained      bool              `json:"drained"`
 	IsIsolated     bool              `json:"isolated"`
 	FabricTime     fabric.Timestamp  `json:"fabric_time"`
@@ -51,15 +52,15 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 }
 
 // listReasons returns why the switch is not settled.
-func (s *Switch) listReasons() (reasons node.Reasons) {
+func (s *Switch) listReasons() (reasons api.Reasons) {
 	s.feeds.AddServiceReasons(&reasons)
-	reasons.AddIf(s.links.IsDrained(), node.Reason{Kind: node.ReasonDrained})
+	reasons.AddIf(s.links.IsDrained(), api.Reason{Kind: api.ReasonDrained})
 	// Other switches do not know one without links, so they never answer its isolation check.
-	reasons.AddIf(s.paths.GetReach().IsMinority() && len(s.links.List()) > 0, node.Reason{Kind: node.ReasonIsolated})
+	reasons.AddIf(s.paths.GetReach().IsMinority() && len(s.links.List()) > 0, api.Reason{Kind: api.ReasonIsolated})
 	s.feeds.AddSessionReasons(&reasons)
 	for _, l := range s.links.List() {
 		kind := s.links.GetReason(l)
-		reasons.AddIf(kind != "", node.Reason{Kind: kind, Rack: l.Rack})
+		reasons.AddIf(kind != "", api.Reason{Kind: kind, Rack: l.Rack})
 	}
 	reasons = s.paths.AppendReturnReasons(reasons)
 	s.feeds.AddRouteReasons(&reasons)
@@ -77,7 +78,7 @@ func (s *Switch) CheckComplete(vni fabric.VNI) error {
 	return nil
 }
 
-func (s *Switch) listServiceReasons() (reasons node.Reasons) {
+func (s *Switch) listServiceReasons() (reasons api.Reasons) {
 	s.feeds.AddServiceReasons(&reasons)
 	return reasons
 }
@@ -86,7 +87,7 @@ func (s *Switch) listServiceReasons() (reasons node.Reasons) {
 func (s *Switch) GetAddressView() fabric.AddressView { return s.tenants.GetAddressView() }
 
 // GetAddress returns the record of key in GetAddressView, which may be a tombstone.
-func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
+func (s *Switch) GetAddress(key fabric.Key) (info api.AddressInfo, isKnown bool) {
 	if tenant := s.tenants.Find(key.VNI); tenant != nil {
 		info.Address, isKnown = s.GetAddressView().Present(tenant.Get(key.MAC))
 	}
@@ -109,12 +110,12 @@ func (s *Switch) VisitAddresses(vni fabric.VNI, visit func(fabric.MAC, fabric.Ra
 }
 
 // GetEthernetSegments describes the racks in selected, or else every rack, in ascending order.
-func (s *Switch) GetEthernetSegments(selected ...fabric.RackID) []node.EthernetSegmentInfo {
+func (s *Switch) GetEthernetSegments(selected ...fabric.RackID) []api.EthernetSegmentInfo {
 	return s.paths.DescribeRacks(selected...)
 }
 
 // ExplainElection returns the designated forwarder of vni on rack, with the inputs of its election.
-func (s *Switch) ExplainElection(rack fabric.RackID, vni fabric.VNI) node.Election {
+func (s *Switch) ExplainElection(rack fabric.RackID, vni fabric.VNI) api.Election {
 	return s.paths.ExplainElection(rack, vni)
 }
 
@@ -127,7 +128,7 @@ func (s *Switch) VisitNextHops(visit func(fabric.RackID, fabric.RouterID)) {
 }
 
 // GetPeers describes the configured reflectors.
-func (s *Switch) GetPeers(now fabric.Instant) []node.PeerInfo { return s.feeds.DescribePeers(now) }
+func (s *Switch) GetPeers(now fabric.Instant) []api.PeerInfo { return s.feeds.DescribePeers(now) }
 
 // GetTable returns the records of vni for reading until the next input, or nil.
 func (s *Switch) GetTable(vni fabric.VNI) *table.Segment {
@@ -138,9 +139,9 @@ func (s *Switch) GetTable(vni fabric.VNI) *table.Segment {
 }
 
 // GetDuplicates returns the addresses that are duplicate or frozen, in ascending order.
-func (s *Switch) GetDuplicates() []node.Duplicate { return s.learner.ListDuplicates() }
+func (s *Switch) GetDuplicates() []api.Duplicate { return s.learner.ListDuplicates() }
 
 // ListDepartures returns the prepared migrations from this switch's racks, in no order.
-func (s *Switch) ListDepartures(now fabric.Instant) []node.Departure {
+func (s *Switch) ListDepartures(now fabric.Instant) []api.Departure {
 	return s.forwarder.ListDepartures(now)
 }

@@ -1,8 +1,8 @@
 package edge
 
 import (
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // SetCarrier reports the physical state of the link to rack.
@@ -30,13 +30,13 @@ func (s *Switch) SetLinkDrained(rack fabric.RackID, isDrained bool) error {
 func (s *Switch) ListDrainedLinks() []fabric.RackID { return s.links.ListDrained() }
 
 // GetLinkSessions describes the BFD session of each rack link.
-func (s *Switch) GetLinkSessions() []node.BFDSessionInfo { return s.links.DescribeSessions() }
+func (s *Switch) GetLinkSessions() []api.BFDSessionInfo { return s.links.DescribeSessions() }
 
 // EndCapture ends a capture, as links.Set.EndCapture describes.
 func (s *Switch) EndCapture(readerID uint64, rack fabric.RackID) { s.links.EndCapture(readerID, rack) }
 
 // ReadCapture starts or renews a capture, as links.Set.ReadCapture describes.
-func (s *Switch) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack fabric.RackID, vni fabric.VNI) (node.Capture, error) {
+func (s *Switch) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack fabric.RackID, vni fabric.VNI) (api.Capture, error) {
 	return s.links.ReadCapture(readClock, readerID, rack, vni)
 }
 

@@ -3,8 +3,8 @@ package edge
 import (
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // The first answer lacks the records of the reflector that was unreached then.

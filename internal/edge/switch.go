@@ -3,9 +3,9 @@
 package edge
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/feeds"

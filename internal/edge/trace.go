@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/paths"
 )
@@ -16,14 +17,14 @@ import (
 type traceNetwork struct {
 	node.Network
 	paths *paths.Selector
-	step  node.TraceStep
+	step  api.TraceStep
 }
 
 func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	var p packet.Packet
 	switch err := packet.Decode(payload, &p); {
 	case channel == node.VXLANChannel:
-		network.step.Tunneled = append(network.step.Tunneled, node.TracedCopy{To: fabric.RouterID(to.IP), Datagram: slices.Clone(payload), IsVXLAN: true})
+		network.step.Tunneled = append(network.step.Tunneled, api.TracedCopy{To: fabric.RouterID(to.IP), Datagram: slices.Clone(payload), IsVXLAN: true})
 	case err != nil || !p.Kind.HasFrame():
 		network.Network.Send(channel, to, payload)
 	case p.Kind == packet.KindLinkFrame:
@@ -32,7 +33,7 @@ func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payl
 			network.Network.Send(channel, to, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkProbe, Rack: p.Rack, Stamp: p.Stamp}))
 		}
 	default:
-		traced := node.TracedCopy{Racks: p.Racks, Datagram: slices.Clone(payload)}
+		traced := api.TracedCopy{Racks: p.Racks, Datagram: slices.Clone(payload)}
 		if p.Kind == packet.KindUnicast {
 			traced.Racks = []fabric.RackID{p.Rack}
 		}
@@ -46,10 +47,10 @@ func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payl
 
 // Trace runs the forwarding code on datagram, a link frame or a tunnel packet, and returns its
 // decisions. No frame is sent, no address is learned and no counter changes. Rate limits do not apply.
-func (s *Switch) Trace(now fabric.Instant, datagram []byte) (node.TraceStep, error) {
+func (s *Switch) Trace(now fabric.Instant, datagram []byte) (api.TraceStep, error) {
 	var p packet.Packet
 	if err := packet.Decode(datagram, &p); err != nil {
-		return node.TraceStep{}, fmt.Errorf("datagram: %w", err)
+		return api.TraceStep{}, fmt.Errorf("datagram: %w", err)
 	}
 	recorder := &traceNetwork{Network: s.device.Network, paths: &s.paths}
 	observer, counters, drops := s.device.Observer, s.device.Counters, s.device.Drops

@@ -3,9 +3,9 @@ package rack
 import (
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // lifecycle begins and ends the location epochs of a host's VMs.
@@ -177,7 +177,7 @@ func (lifecycle *lifecycle) admitPortFrame(now, sentAfter fabric.Instant, rack *
 	claimedIP := packet.GetClaimedIP(frame)
 	if mac != port.key.MAC {
 		if index, entry = lifecycle.host.prober.claimVirtualMAC(now, rack, port, mac); entry == nil {
-			lifecycle.host.counters.countPortDrop(port, portpolicy.SourceMAC)
+			lifecycle.host.counters.countPortDrop(port, api.DropSourceMAC)
 			return nil
 		}
 		lifecycle.host.prober.recordFurtherIP(now, rack, port, mac, claimedIP)

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 
@@ -19,7 +19,7 @@ func newPortFixture(t *testing.T, arrival Arrival) (*fixture, *recordingPort) {
 	return f, port
 }
 
-func (f *fixture) expectState(vm config.VM, expected node.VMState) {
+func (f *fixture) expectState(vm config.VM, expected api.VMState) {
 	f.t.Helper()
 	if status, err := f.host.GetVM(testRack, getKey(vm)); err != nil || status.State != expected {
 		f.t.Fatalf("the state is %q with error %v, expected %q", status.State, err, expected)
@@ -32,7 +32,7 @@ func newDataFrame(source fabric.MAC) []byte {
 
 func TestPreparedPortWaitsForRARP(t *testing.T) {
 	vm := makeVM(1, true)
-	f, port := newPortFixture(t, Arrival{VM: vm, Sequence: 10, State: node.VMInactive})
+	f, port := newPortFixture(t, Arrival{VM: vm, Sequence: 10, State: api.VMInactive})
 	f.sendFromPort(vm, newDataFrame(vm.MAC))
 	f.deliverFrame(0, testVNI, packet.AppendRARP(nil, 2))
 	f.host.AnnounceAll(f.Now)
@@ -48,7 +48,7 @@ func TestPreparedPortWaitsForRARP(t *testing.T) {
 	f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC))
 	f.expectOutputs(0, "0s RARP", "0s #10")
 	f.deliverAck(vm, 10, 10, true)
-	f.expectState(vm, node.VMDurable)
+	f.expectState(vm, api.VMDurable)
 }
 
 func TestRestoredPreparedPortIsActivatedByRunningGuest(t *testing.T) {
@@ -58,16 +58,16 @@ func TestRestoredPreparedPortIsActivatedByRunningGuest(t *testing.T) {
 	}
 	for _, test := range []struct {
 		frame    []byte
-		expected node.VMState
+		expected api.VMState
 	}{
-		{newSolicitation(fabric.IP{}), node.VMInactive},
-		{newDataFrame(0x0000_5e00_0101), node.VMInactive},
-		{newSolicitation(ip), node.VMPending},
-		{packet.AppendARPRequest(nil, vm.MAC, vm.IP, vm.IP+1), node.VMPending},
-		{newDataFrame(vm.MAC), node.VMPending},
+		{newSolicitation(fabric.IP{}), api.VMInactive},
+		{newDataFrame(0x0000_5e00_0101), api.VMInactive},
+		{newSolicitation(ip), api.VMPending},
+		{packet.AppendARPRequest(nil, vm.MAC, vm.IP, vm.IP+1), api.VMPending},
+		{newDataFrame(vm.MAC), api.VMPending},
 	} {
-		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10, State: node.VMInactive, IsRestored: true})
-		if isActivating := f.host.IsActivatingFrame(testRack, getKey(vm), test.frame); isActivating != (test.expected == node.VMPending) {
+		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10, State: api.VMInactive, IsRestored: true})
+		if isActivating := f.host.IsActivatingFrame(testRack, getKey(vm), test.frame); isActivating != (test.expected == api.VMPending) {
 			t.Errorf("IsActivatingFrame returns %t for %x, expected the state %s", isActivating, test.frame, test.expected)
 		}
 		f.sendFromPort(vm, test.frame)
@@ -82,9 +82,9 @@ func TestRestoredGuestStaysDurableAtItsFirstFrame(t *testing.T) {
 		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 	}
 	f.acceptFrames(f.takeKind(packet.KindLinkFrame)...)
-	f.expectState(vm, node.VMDurable)
+	f.expectState(vm, api.VMDurable)
 	f.sendFromPort(vm, newDataFrame(vm.MAC))
-	f.expectState(vm, node.VMDurable)
+	f.expectState(vm, api.VMDurable)
 }
 
 func TestProbeWithoutIPUsesGuestIPAlsoAfterRestart(t *testing.T) {
@@ -121,7 +121,7 @@ func TestSupersededPortNeedsLaterFrameToReclaim(t *testing.T) {
 	f.host.HandlePortFrame(f.Now, f.Now.Add(-time.Millisecond), testRack, getKey(vm), newDataFrame(vm.MAC))
 	f.host.AnnounceAll(f.Now)
 	f.expectOutputs(3 * time.Second)
-	if f.expectState(vm, node.VMSuperseded); len(port.frames) == 0 {
+	if f.expectState(vm, api.VMSuperseded); len(port.frames) == 0 {
 		t.Error("the guest was not probed")
 	}
 	f.sendFromPort(vm, newDataFrame(vm.MAC))
@@ -227,7 +227,7 @@ func TestRefusedDeletionIsDropped(t *testing.T) {
 		}
 	}
 	refuse()
-	if f.expectState(vm, node.VMRefused); f.getStatus().Reasons[0].Kind != node.ReasonVMsRefused {
+	if f.expectState(vm, api.VMRefused); f.getStatus().Reasons[0].Kind != api.ReasonVMsRefused {
 		t.Errorf("the reasons are %v, expected the refusal first", f.getStatus().Reasons)
 	}
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))

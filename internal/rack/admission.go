@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"maps"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // admission holds the latest answer of each switch to whether the rack may host one VM.

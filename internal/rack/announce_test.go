@@ -8,9 +8,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/link/bfd"
 	"bilvane.example/evpn/internal/rack/racktest"
 )

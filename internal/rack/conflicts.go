@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/link/clock"
 )
 

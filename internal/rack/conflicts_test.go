@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 )
 
 // rivalRacks runs one VM in two racks, and gives each the acks of one table.
@@ -114,7 +114,7 @@ var clockSkews = []time.Duration{-40 * time.Millisecond, -5 * time.Millisecond, 
 
 func TestLocationEpochAfterCancellationOutranksIt(t *testing.T) {
 	for _, skew := range clockSkews {
-		for name, arrival := range map[string]Arrival{"boot": {}, "migration": {IsMigration: true}, "inactive": {State: node.VMInactive}} {
+		for name, arrival := range map[string]Arrival{"boot": {}, "migration": {IsMigration: true}, "inactive": {State: api.VMInactive}} {
 			for _, isDeleted := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s, skew %v, deleted %t", name, skew, isDeleted), func(t *testing.T) {
 					racks := newRivalRacks(t, skew, &recordingPort{})
@@ -140,7 +140,7 @@ func TestCancellationOutranksDetachedTarget(t *testing.T) {
 		for expected, isDeleted := range []bool{true, false} {
 			t.Run(fmt.Sprintf("skew %v, deleted %t", skew, isDeleted), func(t *testing.T) {
 				racks := newRivalRacks(t, skew, &recordingPort{})
-				racks.attachTarget(Arrival{State: node.VMInactive, Port: &recordingPort{}})
+				racks.attachTarget(Arrival{State: api.VMInactive, Port: &recordingPort{}})
 				racks.prepareDeparture()
 				racks.activateVM(racks.target)
 				racks.removeVM(racks.target)
@@ -156,7 +156,7 @@ func TestCancellationOutranksDetachedTarget(t *testing.T) {
 func TestDeletionAtSourceLeavesAttachedGuestOfTarget(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		racks := newRivalRacks(t, 0, &recordingPort{})
-		racks.attachTarget(Arrival{State: node.VMInactive, Port: &recordingPort{}})
+		racks.attachTarget(Arrival{State: api.VMInactive, Port: &recordingPort{}})
 		racks.prepareDeparture()
 		racks.activateVM(racks.target)
 		racks.runFor(time.Second)
@@ -191,7 +191,7 @@ func TestAbortOutranksCrashedTargetButNotNextLocationEpoch(t *testing.T) {
 }
 
 func TestRestartedTargetWithoutPortYieldsToAbortButNotToDuplicate(t *testing.T) {
-	for isAborted, expected := range map[bool]node.VMState{true: node.VMSuperseded, false: node.VMPending} {
+	for isAborted, expected := range map[bool]api.VMState{true: api.VMSuperseded, false: api.VMPending} {
 		racks := newRivalRacks(t, 0, nil)
 		racks.attachTarget(Arrival{IsMigration: true})
 		racks.restartRack(t, racks.target, nil)

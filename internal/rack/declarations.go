@@ -1,8 +1,8 @@
 package rack
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // The switches decide who owns an IP. The rack tells them which claims are declared, lets them review the others before its

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/codec/portpolicy"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 
@@ -65,7 +65,7 @@ func TestRackWithoutLinksDeliversEveryClaim(t *testing.T) {
 
 func TestDeclaredIPIsClaimedAfterAcceptanceAndAfterRivalAnnouncement(t *testing.T) {
 	vm := makeVM(1, false)
-	f, port := newPortFixture(t, Arrival{VM: vm, Policy: portpolicy.Policy{IPs: []fabric.IP{vm.IP.ToIP(), serviceIP.ToIP()}}})
+	f, port := newPortFixture(t, Arrival{VM: vm, Policy: api.Policy{IPs: []fabric.IP{vm.IP.ToIP(), serviceIP.ToIP()}}})
 	expectClaim := func(description string) {
 		t.Helper()
 		probe, _ := packet.DecodeARP(port.frames[len(port.frames)-1])

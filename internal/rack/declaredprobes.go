@@ -3,8 +3,9 @@ package rack
 import (
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A guest may add a declared IP at any time without sending a frame, and a learned claim of that IP need not reach its rack.
@@ -90,7 +91,7 @@ func (prober *prober) probeDeclaredIP(port *attachedPort, ip fabric.IP) {
 	for _, target := range targets {
 		prober.host.frame = packet.AppendIPProbe(prober.host.frame[:0], packet.GetSearchProbe(), target, ip)
 		if request, isARP := packet.DecodeARP(prober.host.frame); isARP {
-			prober.writeARPProbes(port, target, packet.VLANTags{}, &request, probes.isUnanswered(ip) || port.neighborCache.ignoresSelfProbes)
+			prober.writeARPProbes(port, target, api.VLANTags{}, &request, probes.isUnanswered(ip) || port.neighborCache.ignoresSelfProbes)
 		} else {
 			prober.host.bridge.writeToPort(port, prober.host.frame)
 		}

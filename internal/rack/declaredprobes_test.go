@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 
@@ -24,7 +24,7 @@ func (port *recordingPort) takeSelfProbes(ip fabric.IPv4) (probes []packet.ARP) 
 
 func TestDeclaredIPIsProbedUntilItsGuestAnswers(t *testing.T) {
 	vm := makeVM(1, false)
-	f, port := newPortFixture(t, Arrival{VM: vm, Policy: portpolicy.Policy{IPs: []fabric.IP{vm.IP.ToIP(), serviceIP.ToIP()}}})
+	f, port := newPortFixture(t, Arrival{VM: vm, Policy: api.Policy{IPs: []fabric.IP{vm.IP.ToIP(), serviceIP.ToIP()}}})
 	expectProbes := func(duration time.Duration, minCount, maxCount int) []packet.ARP {
 		t.Helper()
 		f.RunFor(duration)
@@ -53,8 +53,8 @@ func TestDeclaredIPIsProbedUntilItsGuestAnswers(t *testing.T) {
 
 func TestPeriodicProbesOfOneRackArePaced(t *testing.T) {
 	const portCount, duration = 60, 4 * time.Second
-	var policy portpolicy.Policy
-	for index := range fabric.IPv4(portpolicy.MaxIPs) {
+	var policy api.Policy
+	for index := range fabric.IPv4(api.MaxIPs) {
 		policy.IPs = append(policy.IPs, (serviceIP + index).ToIP())
 	}
 	f, _ := newPortFixture(t, Arrival{VM: makeVM(1, false)})
@@ -68,11 +68,11 @@ func TestPeriodicProbesOfOneRackArePaced(t *testing.T) {
 	probeCount := 0
 	for index := range ports {
 		roundCount := len(ports[index].takeSelfProbes(serviceIP))
-		if probeCount += roundCount * portpolicy.MaxIPs; roundCount == 0 {
+		if probeCount += roundCount * api.MaxIPs; roundCount == 0 {
 			t.Errorf("port %d got no probe in %v", index, duration)
 		}
 	}
-	if limit := int((duration+declaredProbeBurst)/declaredProbeCost) + portpolicy.MaxIPs; probeCount > limit {
+	if limit := int((duration+declaredProbeBurst)/declaredProbeCost) + api.MaxIPs; probeCount > limit {
 		t.Errorf("the guests got %d probes, expected at most %d", probeCount, limit)
 	}
 }

@@ -3,8 +3,8 @@ package rack
 import (
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A rack keeps its accepted deletions of managed VMs, and announces them again when a link comes up.

@@ -3,7 +3,7 @@ package rack
 import (
 	"maps"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // duplicateTable has the VMs whose announcement a switch holds back, because their address is a duplicate. Each value is the

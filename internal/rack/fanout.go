@@ -3,8 +3,8 @@ package rack
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A multicast frame costs one write per port of its tenant segment, so a permitted burst can take seconds. Between two

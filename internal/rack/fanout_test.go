@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 
@@ -48,7 +48,7 @@ func TestMigratedGuestGetsNoBroadcastFromBeforeItsArrival(t *testing.T) {
 		arrival       Arrival
 		expectedCount int
 	}{
-		"prepared": {Arrival{VM: vm, State: node.VMInactive}, 2},
+		"prepared": {Arrival{VM: vm, State: api.VMInactive}, 2},
 		"moved":    {Arrival{VM: vm, IsMigration: true}, 2},
 		"booted":   {Arrival{VM: vm}, 3},
 	} {

@@ -1,8 +1,8 @@
 package rack
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // floodLease names the one switch that may deliver the broadcasts of third-party switches into a rack. The rack

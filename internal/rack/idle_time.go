@@ -5,8 +5,8 @@ import (
 	"maps"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // Like a bridge, a rack knows how long a MAC has been silent. Its switches time an address out on that word alone,

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func (f *fixture) sendIdleQuery(vm config.VM) packet.IdleQuery {

@@ -3,8 +3,8 @@ package rack
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/link/bfd"
 )
 
@@ -45,8 +45,8 @@ type Status struct {
 	// IsServing means that each rack has a link that is up or standby.
 	IsServing bool `json:"is_serving"`
 	// IsSettled means that Reasons is empty. admin.Status carries them in the API.
-	IsSettled bool         `json:"is_settled"`
-	Reasons   node.Reasons `json:"-"`
+	IsSettled bool        `json:"is_settled"`
+	Reasons   api.Reasons `json:"-"`
 	// IsHeld means that HoldAnnouncements is in effect.
 	IsHeld           bool `json:"is_held"`
 	RackCount        int  `json:"rack_count"`
@@ -87,24 +87,24 @@ func (host *Host) GetStatus(fabric.Instant) Status {
 }
 
 // listReasons returns why the host is not settled.
-func (host *Host) listReasons() node.Reasons {
-	var unattached, links, pending node.Reasons
+func (host *Host) listReasons() api.Reasons {
+	var unattached, links, pending api.Reasons
 	for index := range host.racks {
 		rack := &host.racks[index]
-		unattached.AddIf(rack.bestPreference == preferenceDown, node.Reason{Kind: node.ReasonRackUnattached, Rack: rack.id})
+		unattached.AddIf(rack.bestPreference == preferenceDown, api.Reason{Kind: api.ReasonRackUnattached, Rack: rack.id})
 		for linkIndex := range rack.links {
 			link := &rack.links[linkIndex]
-			links.AddIf(link.getState() == fabric.LinkDown, node.Reason{Kind: node.ReasonLinkDown, Rack: rack.id, Peer: link.peer.RouterID})
-			links.AddIf(link.getState() == fabric.LinkStandby, node.Reason{Kind: node.ReasonLinkStandby, Rack: rack.id, Peer: link.peer.RouterID})
+			links.AddIf(link.getState() == fabric.LinkDown, api.Reason{Kind: api.ReasonLinkDown, Rack: rack.id, Peer: link.peer.RouterID})
+			links.AddIf(link.getState() == fabric.LinkStandby, api.Reason{Kind: api.ReasonLinkStandby, Rack: rack.id, Peer: link.peer.RouterID})
 		}
 		refusedCount, failedCount, pendingCount := rack.countUnservedVMs()
-		pending.AddIf(refusedCount > 0, node.Reason{Kind: node.ReasonVMsRefused, Rack: rack.id, Count: refusedCount})
-		pending.AddIf(failedCount > 0, node.Reason{Kind: node.ReasonDevicesFailed, Rack: rack.id, Count: failedCount})
+		pending.AddIf(refusedCount > 0, api.Reason{Kind: api.ReasonVMsRefused, Rack: rack.id, Count: refusedCount})
+		pending.AddIf(failedCount > 0, api.Reason{Kind: api.ReasonDevicesFailed, Rack: rack.id, Count: failedCount})
 		duplicateCount := rack.vms.countDuplicates()
-		pending.AddIf(duplicateCount > 0, node.Reason{Kind: node.ReasonVMsDuplicate, Rack: rack.id, Count: duplicateCount})
+		pending.AddIf(duplicateCount > 0, api.Reason{Kind: api.ReasonVMsDuplicate, Rack: rack.id, Count: duplicateCount})
 		// Without an active link the announcements wait for a repair, which the link's reason names.
 		pendingCount -= duplicateCount
-		pending.AddIf(pendingCount > 0 && rack.bestPreference == preferenceActive, node.Reason{Kind: node.ReasonAnnouncementsPending, Rack: rack.id, Count: pendingCount})
+		pending.AddIf(pendingCount > 0 && rack.bestPreference == preferenceActive, api.Reason{Kind: api.ReasonAnnouncementsPending, Rack: rack.id, Count: pendingCount})
 	}
 	return slices.Concat(unattached, links, pending)
 }

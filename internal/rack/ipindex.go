@@ -3,7 +3,7 @@ package rack
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 type ipKey struct {

@@ -1,8 +1,6 @@
 package rack
 
-import (
-	"bilvane.example/evpn/internal/core/fabric"
-)
+import "bilvane.example/evpn/api/fabric"
 
 // An inactive or failed port does not use its own MAC, so another port that lists it may. A rack has one entry per address.
 // That entry is then lent: it is an unmanaged VM whose frames go to attachedPort.backup, and the port keeps the former one

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 
@@ -18,22 +18,22 @@ func TestInactiveOrFailedPortLendsItsMAC(t *testing.T) {
 		isFailed bool
 		endLoan  func(*fixture)
 		// expectedCounts holds the frames at the ports of owner and backup.
-		expectedState  node.VMState
+		expectedState  api.VMState
 		expectedCounts [2]int
 	}{
-		"RARP": {false, func(f *fixture) { f.sendFromPort(owner, packet.AppendRARP(nil, owner.MAC)) }, node.VMPending, [2]int{1, 0}},
+		"RARP": {false, func(f *fixture) { f.sendFromPort(owner, packet.AppendRARP(nil, owner.MAC)) }, api.VMPending, [2]int{1, 0}},
 		"activation": {false, func(f *fixture) {
 			f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(owner)))
 			f.sendFromPort(owner, newDataFrame(owner.MAC))
-		}, node.VMPending, [2]int{1, 0}},
-		"other frame":          {false, func(f *fixture) { f.sendFromPort(owner, newDataFrame(owner.MAC)) }, node.VMInactive, [2]int{0, 1}},
-		"deletion of backup":   {false, func(f *fixture) { f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(backup))) }, node.VMInactive, [2]int{}},
-		"failure of backup":    {false, func(f *fixture) { f.host.FailVM(testRack, getKey(backup)) }, node.VMInactive, [2]int{}},
-		"deletion of inactive": {false, func(f *fixture) { f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(owner))) }, node.VMPending, [2]int{0, 1}},
-		"failed, no backup":    {true, func(f *fixture) { f.requireNoError(f.host.UpdatePort(f.Now, testRack, &Arrival{VM: backup})) }, node.VMFailed, [2]int{}},
+		}, api.VMPending, [2]int{1, 0}},
+		"other frame":          {false, func(f *fixture) { f.sendFromPort(owner, newDataFrame(owner.MAC)) }, api.VMInactive, [2]int{0, 1}},
+		"deletion of backup":   {false, func(f *fixture) { f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(backup))) }, api.VMInactive, [2]int{}},
+		"failure of backup":    {false, func(f *fixture) { f.host.FailVM(testRack, getKey(backup)) }, api.VMInactive, [2]int{}},
+		"deletion of inactive": {false, func(f *fixture) { f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(owner))) }, api.VMPending, [2]int{0, 1}},
+		"failed, no backup":    {true, func(f *fixture) { f.requireNoError(f.host.UpdatePort(f.Now, testRack, &Arrival{VM: backup})) }, api.VMFailed, [2]int{}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, ownerPort := newPortFixture(t, Arrival{VM: owner, Sequence: 10, State: node.VMInactive, MACs: []fabric.MAC{child.MAC}})
+			f, ownerPort := newPortFixture(t, Arrival{VM: owner, Sequence: 10, State: api.VMInactive, MACs: []fabric.MAC{child.MAC}})
 			backupPort := new(recordingPort)
 			f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: backup, Port: backupPort, MACs: []fabric.MAC{owner.MAC}}))
 			if test.isFailed {

@@ -3,8 +3,8 @@ package rack
 import (
 	"maps"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // migrationState is the state of one rack's end of a migration. Every kind of call maps to these:

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 
@@ -26,7 +26,7 @@ func (f *fixture) takeKind(kind packet.Kind) []racktest.Output {
 
 func TestInactivePortGetsItsQueueOnceAndInOrder(t *testing.T) {
 	vm := makeVM(1, true)
-	f, port := newPortFixture(t, Arrival{VM: vm, State: node.VMInactive})
+	f, port := newPortFixture(t, Arrival{VM: vm, State: api.VMInactive})
 	f.deliverFrame(0, testVNI, newNumberedFrame(vm, 9999))
 	f.RunFor(packet.MaxDowntime + time.Second)
 	var expected [][]byte
@@ -83,7 +83,7 @@ func TestSourceAnswersOnlyUndeliveredFramesWithNack(t *testing.T) {
 
 func TestRepeatedNackReleasesOneCopy(t *testing.T) {
 	vm, sender := makeVM(1, true), makeVM(99, true)
-	f, port := newPortFixture(t, Arrival{VM: vm, State: node.VMInactive})
+	f, port := newPortFixture(t, Arrival{VM: vm, State: api.VMInactive})
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: sender}))
 	for number := range 2 {
 		_, err := f.host.SendFrame(f.Now, testRack, testVNI, newNumberedFrame(vm, number))
@@ -101,7 +101,7 @@ func TestRepeatedNackReleasesOneCopy(t *testing.T) {
 
 func TestMigratedGuestGetsBroadcastsFromItsArrival(t *testing.T) {
 	vm, broadcast := makeVM(1, true), packet.AppendRARP(nil, 2)
-	for name, arrival := range map[string]Arrival{"prepared": {VM: vm, State: node.VMInactive}, "moved": {VM: vm, IsMigration: true}, "booted": {VM: vm}} {
+	for name, arrival := range map[string]Arrival{"prepared": {VM: vm, State: api.VMInactive}, "moved": {VM: vm, IsMigration: true}, "booted": {VM: vm}} {
 		f, port := newPortFixture(t, arrival)
 		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 		if f.deliverFrame(0, testVNI, broadcast); len(port.frames) != 1 {
@@ -113,7 +113,7 @@ func TestMigratedGuestGetsBroadcastsFromItsArrival(t *testing.T) {
 // getTargetRevision returns the revision of a port that is prepared at racktest.WallClock, and activated after delay.
 func getTargetRevision(t *testing.T, delay time.Duration) fabric.Timestamp {
 	vm := makeVM(1, true)
-	f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 11, State: node.VMInactive})
+	f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 11, State: api.VMInactive})
 	f.RunFor(delay)
 	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 	status, err := f.host.GetVM(testRack, getKey(vm))
@@ -122,7 +122,7 @@ func getTargetRevision(t *testing.T, delay time.Duration) fabric.Timestamp {
 }
 
 func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
-	for offset, expected := range map[time.Duration]node.VMState{10 * time.Millisecond: node.VMPending, minPortLocationEpoch: node.VMSuperseded} {
+	for offset, expected := range map[time.Duration]api.VMState{10 * time.Millisecond: api.VMPending, minPortLocationEpoch: api.VMSuperseded} {
 		vm := makeVM(1, true)
 		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
 		f.requireNoError(f.host.Migrator.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
@@ -149,7 +149,7 @@ func TestCancellationOutlastsRestartAndAcceptance(t *testing.T) {
 	rejection := f.newAck(vm, 10, 11, false)
 	rejection.WinningRevision, rejection.IsElsewhere = racktest.WallClock.Add(-time.Millisecond), true
 	f.deliverAcks(rejection)
-	f.expectState(vm, node.VMPending)
+	f.expectState(vm, api.VMPending)
 }
 
 func TestReturnedVMOutranksClaimOfTargetWithoutTakingAnotherNumber(t *testing.T) {
@@ -192,12 +192,12 @@ func TestCancellationDoesNotOutrankNextMove(t *testing.T) {
 			f.RunFor(canceledAt)
 			f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 			for _, winner := range winners {
-				f.expectState(vm, node.VMPending)
+				f.expectState(vm, api.VMPending)
 				rejection := f.newAck(vm, sequence, winner.Sequence, false)
 				rejection.WinningRevision, rejection.IsElsewhere, sequence = winner.Revision, true, winner.Sequence
 				f.deliverAcks(rejection)
 			}
-			f.expectState(vm, node.VMSuperseded)
+			f.expectState(vm, api.VMSuperseded)
 		})
 	}
 }
@@ -217,7 +217,7 @@ func TestCancellationAfterPauseTimeoutOutranksTargetAlsoAfterRestart(t *testing.
 		// The target has been prepared for a second, and activated 1 ms after racktest.WallClock.
 		rejection.WinningRevision, rejection.IsElsewhere = getTargetRevision(t, time.Second+time.Millisecond).Add(-time.Second), true
 		f.deliverAcks(rejection)
-		f.expectState(vm, node.VMPending)
+		f.expectState(vm, api.VMPending)
 	}
 }
 

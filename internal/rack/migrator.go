@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // In a prepared migration, the source rack answers each frame that its stopped port cannot take with a negative

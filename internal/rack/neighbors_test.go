@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const firstVirtualMAC fabric.MAC = 0x00005e000100

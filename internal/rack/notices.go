@@ -3,8 +3,8 @@ package rack
 import (
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A switch whose table lacks a VM says so in a IdleQuery request, until the rack answers that. From then on the repair is

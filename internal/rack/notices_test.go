@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
 
@@ -21,14 +21,14 @@ func TestNoticeReplacesLostRefusal(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	f.deliverAck(vm, 10, 10, true)
 	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationHere, IsDenied: true})
-	f.expectState(vm, node.VMRefused)
+	f.expectState(vm, api.VMRefused)
 	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationHere})
-	f.expectState(vm, node.VMDurable)
+	f.expectState(vm, api.VMDurable)
 }
 
 func TestRestoredEmulatedVMClaimsNothingBeforeNotice(t *testing.T) {
 	const downtime = time.Minute
-	for claimAge, expected := range map[time.Duration]node.VMState{downtime / 2: node.VMSuperseded, 2 * downtime: node.VMPending} {
+	for claimAge, expected := range map[time.Duration]api.VMState{downtime / 2: api.VMSuperseded, 2 * downtime: api.VMPending} {
 		f, vm := newFixture(t, nil), makeVM(1, false)
 		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, LastSeen: packet.LastSeen{Epoch: 1}})
 		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-downtime)}))
@@ -43,7 +43,7 @@ func TestRestoredEmulatedVMClaimsNothingBeforeNotice(t *testing.T) {
 			t.Error("the VM has sent a frame that claims its address, expected none before a notice")
 		}
 		f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationElsewhere, Duration: claimAge})
-		if f.expectState(vm, expected); isAnswered() != (expected == node.VMPending) {
+		if f.expectState(vm, expected); isAnswered() != (expected == api.VMPending) {
 			t.Errorf("after another rack's claim of %v ago, the %s VM answers wrongly", claimAge, expected)
 		}
 	}
@@ -65,7 +65,7 @@ func TestRestoredEmulatedVMAnswersGuestWithoutClaim(t *testing.T) {
 func TestInactiveVMKeepsPendingDeletion(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
-	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 11, State: node.VMInactive}))
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 11, State: api.VMInactive}))
 	f.expectOutputs(0, "0s #10 deleted")
 	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 	f.expectOutputs(100*time.Millisecond, "0s #11", "100ms #11")
@@ -110,7 +110,7 @@ func TestRestoredManagedVMIsSupersededAfterAcceptance(t *testing.T) {
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 10, IsRestored: true}))
 	f.deliverAck(vm, 10, 10, true)
 	f.deliverAck(vm, 10, 11, false)
-	f.expectState(vm, node.VMSuperseded)
+	f.expectState(vm, api.VMSuperseded)
 }
 
 func TestRestoredUnmanagedVMIsSupersededAfterVerification(t *testing.T) {
@@ -120,7 +120,7 @@ func TestRestoredUnmanagedVMIsSupersededAfterVerification(t *testing.T) {
 	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationHere})
 	f.RunFor(time.Second)
 	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationElsewhere, Duration: 10 * time.Second})
-	f.expectState(vm, node.VMSuperseded)
+	f.expectState(vm, api.VMSuperseded)
 }
 
 func TestRestoredManagedVMCompetesWithADuplicate(t *testing.T) {
@@ -130,7 +130,7 @@ func TestRestoredManagedVMCompetesWithADuplicate(t *testing.T) {
 	rejection := f.newAck(vm, 10, 10, false)
 	rejection.IsElsewhere = true
 	f.deliverAcks(rejection)
-	f.expectState(vm, node.VMPending)
+	f.expectState(vm, api.VMPending)
 }
 
 func TestRestoredUnmanagedVMCompetesWithADuplicate(t *testing.T) {
@@ -140,7 +140,7 @@ func TestRestoredUnmanagedVMCompetesWithADuplicate(t *testing.T) {
 	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationHere})
 	f.RunFor(time.Second)
 	f.deliverNotice(vm, packet.IdleQuery{Location: packet.LocationElsewhere, Duration: time.Millisecond})
-	f.expectState(vm, node.VMPending)
+	f.expectState(vm, api.VMPending)
 }
 
 func TestRestoredUnmanagedVMKeepsItsRecord(t *testing.T) {
@@ -160,8 +160,8 @@ func TestRestoredUnmanagedVMKeepsItsRecord(t *testing.T) {
 func TestRestoredManagedVMOutranksHigherNumberOfEarlierLocationEpoch(t *testing.T) {
 	arrivedAt := racktest.WallClock.Add(-time.Minute)
 	// The revision 6 is derived from the number 5, and is no time.
-	for winningRevision, expected := range map[fabric.Timestamp]node.VMState{
-		arrivedAt.Add(-time.Second): node.VMPending, arrivedAt.Add(time.Second): node.VMSuperseded, 0: node.VMSuperseded, 6: node.VMSuperseded,
+	for winningRevision, expected := range map[fabric.Timestamp]api.VMState{
+		arrivedAt.Add(-time.Second): api.VMPending, arrivedAt.Add(time.Second): api.VMSuperseded, 0: api.VMSuperseded, 6: api.VMSuperseded,
 	} {
 		f, vm := newFixture(t, nil), makeVM(1, true)
 		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1, Revision: arrivedAt, IsRestored: true}))
@@ -173,7 +173,7 @@ func TestRestoredManagedVMOutranksHigherNumberOfEarlierLocationEpoch(t *testing.
 }
 
 func TestUnlistedVMYieldsToLaterLocationEpoch(t *testing.T) {
-	for isUnlisted, expected := range map[bool]node.VMState{false: node.VMPending, true: node.VMSuperseded} {
+	for isUnlisted, expected := range map[bool]api.VMState{false: api.VMPending, true: api.VMSuperseded} {
 		f, vm := newManagedFixture(t)
 		f.host.SetUnlisted(testRack, getKey(vm), isUnlisted)
 		f.deliverAck(vm, 10, 11, false)
@@ -206,11 +206,11 @@ func TestRevisionForAnUnknownAddressDatesNoRestoredLocationEpoch(t *testing.T) {
 	unknown := f.newAck(vm, 1, 1, false)
 	unknown.WinningRevision, unknown.IsElsewhere, unknown.IsDeleted = arrivedAt, false, false
 	f.deliverAcks(unknown)
-	f.expectState(vm, node.VMPending)
+	f.expectState(vm, api.VMPending)
 	rejection := f.newAck(vm, 1, 2, false)
 	rejection.WinningRevision, rejection.IsElsewhere = arrivedAt.Add(time.Second), true
 	f.deliverAcks(rejection)
-	f.expectState(vm, node.VMSuperseded)
+	f.expectState(vm, api.VMSuperseded)
 }
 
 func TestSecondRestartKeepsTimeOfRestoredLocationEpoch(t *testing.T) {
@@ -228,7 +228,7 @@ func TestSecondRestartKeepsTimeOfRestoredLocationEpoch(t *testing.T) {
 		rejection := f.newAck(vm, sequence, sequence+1, false)
 		rejection.WinningRevision, rejection.IsElsewhere = arrivedAt.Add(time.Second), true
 		f.deliverAcks(rejection)
-		f.expectState(vm, node.VMSuperseded)
+		f.expectState(vm, api.VMSuperseded)
 	}
 }
 
@@ -237,13 +237,13 @@ func TestRepeatedActivationOutranksOnlyTombstoneOfEarlierClaim(t *testing.T) {
 		sequence  fabric.Sequence
 		claimAge  time.Duration
 		isDeleted bool
-		expected  node.VMState
+		expected  api.VMState
 	}{
-		"earlier claim":          {1, time.Second, true, node.VMPending},
-		"within maxSequenceSkew": {1, maxSequenceSkew / 2, true, node.VMSuperseded},
-		"later claim":            {1, -time.Second, true, node.VMSuperseded},
-		"higher number":          {2, time.Second, true, node.VMSuperseded},
-		"live record":            {1, time.Second, false, node.VMSuperseded},
+		"earlier claim":          {1, time.Second, true, api.VMPending},
+		"within maxSequenceSkew": {1, maxSequenceSkew / 2, true, api.VMSuperseded},
+		"later claim":            {1, -time.Second, true, api.VMSuperseded},
+		"higher number":          {2, time.Second, true, api.VMSuperseded},
+		"live record":            {1, time.Second, false, api.VMSuperseded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, vm := newFixture(t, nil), makeVM(1, true)

@@ -3,9 +3,9 @@ package rack
 import (
 	"fmt"
 
-	"bilvane.example/evpn/internal/codec/portpolicy"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/link/mtu"
 )
 
@@ -25,7 +25,7 @@ func (host *Host) CheckPortMTU(name string, portMTU int) error {
 // rejectOversize drops a port's frame, whose source address has been verified. The limit applies inside the
 // rack too, so that a migration does not change the path MTU.
 func (bridge *bridge) rejectOversize(now fabric.Instant, port *attachedPort, frame []byte) {
-	bridge.host.counters.countPortDrop(port, portpolicy.FrameSize)
+	bridge.host.counters.countPortDrop(port, api.DropFrameSize)
 	if reply := bridge.oversize.ReportWithinLimits(now, bridge.host.environment.Logger, bridge.host.underlayMTU, port.key.VNI, frame, &port.oversize); len(reply) > 0 {
 		bridge.writeToPort(port, reply)
 	}

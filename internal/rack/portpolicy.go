@@ -4,9 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func (port *attachedPort) getMACs() portpolicy.MACs {
@@ -14,16 +15,16 @@ func (port *attachedPort) getMACs() portpolicy.MACs {
 }
 
 // checkPortFrame returns why port must drop frame, before that has any effect on the rack.
-func (rack *rack) checkPortFrame(port *attachedPort, frame []byte) portpolicy.Reason {
+func (rack *rack) checkPortFrame(port *attachedPort, frame []byte) api.PortDropReason {
 	switch {
 	case len(frame) < packet.EthernetHeaderSize:
-		return portpolicy.FrameSize
+		return api.DropFrameSize
 	case !rack.mayUseMAC(port, packet.GetSource(frame)) || packet.IsProbe(frame):
-		return portpolicy.SourceMAC
+		return api.DropSourceMAC
 	case packet.IsLinkConstrained(packet.GetDestination(frame)):
-		return portpolicy.LinkConstrained
+		return api.DropLinkConstrained
 	}
-	return port.policy.Check(frame, port.getMACs())
+	return portpolicy.Check(&port.policy, frame, port.getMACs())
 }
 
 // mayUseMAC reports whether mac may be the source of port. One without declared IPs may also use each virtual MAC of VRRP
@@ -32,7 +33,7 @@ func (rack *rack) mayUseMAC(port *attachedPort, mac fabric.MAC) bool {
 	switch {
 	case port.getMACs().Contains(mac):
 		return true
-	case !packet.IsVRRPMAC(mac) || port.policy.IsRestrictive():
+	case !fabric.IsVRRPMAC(mac) || port.policy.IsRestrictive():
 		return false
 	case rack.ports.byKey[fabric.Key{VNI: port.key.VNI, MAC: mac}] == port:
 		// A port that lists mac would have taken it, in releaseForbiddenMACs.
@@ -55,11 +56,11 @@ func (host *Host) releaseForbiddenMACs(rack *rack, port *attachedPort) {
 }
 
 // countPortDrop counts a frame that port has dropped for reason.
-func (counters *Counters) countPortDrop(port *attachedPort, reason portpolicy.Reason) {
+func (counters *Counters) countPortDrop(port *attachedPort, reason api.PortDropReason) {
 	switch port.drops.Add(reason); reason {
-	case portpolicy.FrameSize:
+	case api.DropFrameSize:
 		counters.PortFrameSize++
-	case portpolicy.SourceMAC:
+	case api.DropSourceMAC:
 		counters.PortSource++
 	default:
 		counters.PortPolicy++
@@ -86,7 +87,7 @@ func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arr
 	}
 	rack.endBackups(port, isRemoved)
 	maps.DeleteFunc(port.furtherIPs, func(mac fabric.MAC, _ fabric.IPv4) bool { return isRemoved(mac) })
-	port.probeTargets = slices.DeleteFunc(port.probeTargets, func(target packet.ProbeTarget) bool { return isRemoved(target.MAC) })
+	port.probeTargets = slices.DeleteFunc(port.probeTargets, func(target api.ProbeTarget) bool { return isRemoved(target.MAC) })
 	previous := port.listedMACs
 	if port.setSettings(settings); entry.activity == activityActive && slices.ContainsFunc(settings.MACs, func(mac fabric.MAC) bool { return !slices.Contains(previous, mac) }) {
 		host.prober.announceVirtualMACs(now, rack, port)

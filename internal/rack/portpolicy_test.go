@@ -5,15 +5,14 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/codec/portpolicy"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 )
 
-func declareIP(ip fabric.IPv4) portpolicy.Policy {
-	return portpolicy.Policy{IPs: []fabric.IP{ip.ToIP()}}
+func declareIP(ip fabric.IPv4) api.Policy {
+	return api.Policy{IPs: []fabric.IP{ip.ToIP()}}
 }
 
 func (f *fixture) getVM(vm config.VM) VMStatus {
@@ -23,7 +22,7 @@ func (f *fixture) getVM(vm config.VM) VMStatus {
 	return status
 }
 
-func (f *fixture) expectDrops(vm config.VM, expected portpolicy.Drops) {
+func (f *fixture) expectDrops(vm config.VM, expected api.PortDrops) {
 	f.t.Helper()
 	if drops := f.getVM(vm).Drops; !maps.Equal(drops, expected) {
 		f.t.Errorf("the drops of %v are %v, expected %v", vm.MAC, drops, expected)
@@ -32,7 +31,7 @@ func (f *fixture) expectDrops(vm config.VM, expected portpolicy.Drops) {
 
 func TestDroppedFrameIsCountedAndHasNoEffect(t *testing.T) {
 	vm, neighbor, neighborPort := makeVM(1, false), makeVM(2, false), new(recordingPort)
-	f, _ := newPortFixture(t, Arrival{VM: vm, Policy: declareIP(vm.IP), State: node.VMInactive, IsRestored: true})
+	f, _ := newPortFixture(t, Arrival{VM: vm, Policy: declareIP(vm.IP), State: api.VMInactive, IsRestored: true})
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: neighbor, Port: neighborPort}))
 	sendForbiddenFrames := func() {
 		for _, frame := range [][]byte{
@@ -47,13 +46,13 @@ func TestDroppedFrameIsCountedAndHasNoEffect(t *testing.T) {
 		}
 	}
 	sendForbiddenFrames()
-	f.expectState(vm, node.VMInactive)
+	f.expectState(vm, api.VMInactive)
 	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 	sentCount := f.host.counters.FramesSent
 	if sendForbiddenFrames(); f.host.counters.FramesSent != sentCount || len(neighborPort.frames) > 0 || len(f.getVM(vm).GuestIPs) > 0 {
 		t.Errorf("the links got %d frames and the neighbor %d; the status is %+v", f.host.counters.FramesSent-sentCount, len(neighborPort.frames), f.getVM(vm))
 	}
-	f.expectDrops(vm, portpolicy.Drops{portpolicy.NeighborClaim: 2, portpolicy.SourceMAC: 2, portpolicy.FrameSize: 2, portpolicy.SourceIP: 2, portpolicy.LinkConstrained: 2})
+	f.expectDrops(vm, api.PortDrops{api.DropNeighborClaim: 2, api.DropSourceMAC: 2, api.DropFrameSize: 2, api.DropSourceIP: 2, api.DropLinkConstrained: 2})
 	f.expectDrops(neighbor, nil)
 }
 
@@ -77,7 +76,7 @@ func TestListedVirtualMACIsReservedForItsPorts(t *testing.T) {
 			t.Errorf("%s: the virtual MAC is at %+v, expected %v", phase, holder, expected.MAC)
 		}
 	}
-	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: lister, Port: new(recordingPort), MACs: []fabric.MAC{firstVirtualMAC}, State: node.VMInactive}))
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: lister, Port: new(recordingPort), MACs: []fabric.MAC{firstVirtualMAC}, State: api.VMInactive}))
 	expectHolder("before the activation", other)
 	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(lister)))
 	expectHolder("after the activation", lister)
@@ -87,7 +86,7 @@ func TestListedVirtualMACIsReservedForItsPorts(t *testing.T) {
 	expectHolder("after its return to the list", lister)
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(lister)))
 	expectHolder("after the deletion", other)
-	f.expectDrops(other, portpolicy.Drops{portpolicy.SourceMAC: 2})
+	f.expectDrops(other, api.PortDrops{api.DropSourceMAC: 2})
 }
 
 func TestUsedVirtualMACDoesNotBecomeListed(t *testing.T) {

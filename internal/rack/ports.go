@@ -3,9 +3,10 @@ package rack
 import (
 	"slices"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/link/mtu"
 )
 
@@ -22,8 +23,8 @@ type attachedPort struct {
 	key fabric.Key
 	// listedMACs is Arrival.MACs, and allowedMACs adds Arrival.VirtualMACs. virtualMACs holds the further MACs that the port has now.
 	listedMACs, allowedMACs, virtualMACs []fabric.MAC
-	policy                               portpolicy.Policy
-	drops                                portpolicy.Drops
+	policy                               api.Policy
+	drops                                api.PortDrops
 	// backup is another port that lists key.MAC and has sent from it last, or nil.
 	backup *attachedPort
 	// lentVM is the inactive or failed VM of the port while backup uses its entry, or nil.
@@ -35,7 +36,7 @@ type attachedPort struct {
 	guestIPs         []fabric.IPv4
 	guestIPChangedAt fabric.Instant
 	// probeTargets is that of VMStatus. It last changed at probeTargetChangedAt.
-	probeTargets         []packet.ProbeTarget
+	probeTargets         []api.ProbeTarget
 	probeTargetChangedAt fabric.Instant
 	// migratedAt is when the guest last came from another rack, or zero.
 	migratedAt fabric.Instant

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // prober finds out which IPs and MACs the guests of a host have, and answers the switches' probes for them.
@@ -126,7 +127,7 @@ func (prober *prober) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, r
 		if isActive(port.key.MAC) {
 			prober.writeProbe(now, port, port.key.MAC, request)
 		}
-		if slices.ContainsFunc(port.virtualMACs, func(mac fabric.MAC) bool { return packet.IsVRRPMAC(mac) && isActive(mac) }) {
+		if slices.ContainsFunc(port.virtualMACs, func(mac fabric.MAC) bool { return fabric.IsVRRPMAC(mac) && isActive(mac) }) {
 			prober.host.frame = packet.AppendARPRequest(prober.host.frame[:0], request.SenderMAC, request.SenderIP, request.TargetIP)
 			prober.host.bridge.writeToPort(port, prober.host.frame)
 		}
@@ -154,7 +155,7 @@ func (prober *prober) recordGuestIP(now fabric.Instant, rack *rack, port *attach
 
 // recordFurtherIP follows a frame in which mac, a further MAC of port, claims ip. A VRRP master is never silent.
 func (prober *prober) recordFurtherIP(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC, ip fabric.IP) {
-	if !ip.IsUnicast() || ip.ToIPv4() == 0 || packet.IsVRRPMAC(mac) {
+	if !ip.IsUnicast() || ip.ToIPv4() == 0 || fabric.IsVRRPMAC(mac) {
 		return
 	}
 	if current := port.furtherIPs[mac]; current == ip.ToIPv4() || current != 0 && now.Sub(port.guestIPChangedAt) < minGuestIPInterval {
@@ -216,13 +217,13 @@ func (prober *prober) writeProbe(now fabric.Instant, port *attachedPort, target 
 	isRetry := slices.ContainsFunc(neighborCache.open, func(probe openProbe) bool { return probe.isFor(target, request.TargetIP) })
 	port.addProbe(openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
 	if request.TargetIP != 0 {
-		prober.writeARPProbes(port, target, packet.VLANTags{}, request, isRetry || neighborCache.ignoresSelfProbes)
+		prober.writeARPProbes(port, target, api.VLANTags{}, request, isRetry || neighborCache.ignoresSelfProbes)
 	}
 }
 
 // writeARPProbes writes the self probe, and with includesOriginal the other forms. A macvlan's answer to the first stays in the
 // guest, and its reverse-path filter may drop the original form, so a further MAC also gets packet.AppendAddressProbe.
-func (prober *prober) writeARPProbes(port *attachedPort, target fabric.MAC, tags packet.VLANTags, request *packet.ARP, includesOriginal bool) {
+func (prober *prober) writeARPProbes(port *attachedPort, target fabric.MAC, tags api.VLANTags, request *packet.ARP, includesOriginal bool) {
 	prober.host.frame = packet.AppendSelfProbe(prober.host.frame[:0], request, target)
 	if prober.writeTaggedFrame(port, tags); !includesOriginal {
 		return
@@ -243,7 +244,7 @@ func (port *attachedPort) isFailback(entry *vm, frame []byte) bool {
 	case entry.key == port.key || entry.unansweredProbeCount < allFormsProbeCount || claim.Kind != packet.ClaimByAnnouncement && !isVRRP:
 		return false
 	case !isVRRP && claim.IP.ToIPv4() == 0:
-		return slices.Contains(port.probeTargets, packet.ProbeTarget{MAC: entry.key.MAC, IP: claim.IP})
+		return slices.Contains(port.probeTargets, api.ProbeTarget{MAC: entry.key.MAC, IP: claim.IP})
 	}
 	return slices.ContainsFunc(port.neighborCache.open, func(probe openProbe) bool {
 		ip := probe.request.TargetIP
@@ -268,7 +269,7 @@ func (prober *prober) verifySenderIP(now fabric.Instant, rack *rack, entry *vm) 
 	prober.host.frame = packet.AppendProbe(prober.host.frame[:0], packet.Probe{}, entry.key.MAC, entry.senderIP)
 	request, _ := packet.DecodeARP(prober.host.frame)
 	port.addProbe(openProbe{request: request, target: entry.key.MAC, sentAt: now, isFromRack: true})
-	prober.writeARPProbes(port, entry.key.MAC, packet.VLANTags{}, &request, port.neighborCache.ignoresSelfProbes)
+	prober.writeARPProbes(port, entry.key.MAC, api.VLANTags{}, &request, port.neighborCache.ignoresSelfProbes)
 }
 
 func (probe *openProbe) isFor(target fabric.MAC, ip fabric.IPv4) bool {

@@ -3,7 +3,7 @@ package rack
 import (
 	"cmp"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // renumber gives a managed VM the sequence of packet.NewRenumbering, and reports whether that is higher than its own. The claim keeps its time.

@@ -3,7 +3,7 @@ package rack
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // repeatInterval is the rate limit of a repeatQueue.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A frame between two guests of a rack must not depend on a switch. So the rack keeps each frame that awaits its return,

@@ -3,9 +3,9 @@ package rack
 import (
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A rack process saves a change before it takes effect. These methods tell it what the change will be.

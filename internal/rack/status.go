@@ -5,11 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/codec/portpolicy"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 )
 
 // VMStatus describes a hosted VM.
@@ -28,16 +26,16 @@ type VMStatus struct {
 	// FurtherIPs holds the latest IPv4 address that each further MAC has used in ARP.
 	FurtherIPs map[fabric.MAC]fabric.IPv4
 	// ProbeTargets holds the IPv6 addresses of a port's MACs, their IPs on VLANs, and those that they have requested by DHCP.
-	ProbeTargets []packet.ProbeTarget
+	ProbeTargets []api.ProbeTarget
 	// HasExpiredDeparture means that the pause of an active VM has timed out. The target may have claimed the address
 	// all the same, so ActivateVM is still a cancellation.
 	HasExpiredDeparture bool
 	// MACs is that of Arrival. VirtualMACs holds the MACs of VRRP that the port uses without listing them.
 	MACs, VirtualMACs []fabric.MAC
 	// Drops counts since the VM's arrival in this process.
-	Drops portpolicy.Drops
-	State node.VMState
-	// Refusal is the cause of node.VMRefused.
+	Drops api.PortDrops
+	State api.VMState
+	// Refusal is the cause of api.VMRefused.
 	Refusal string
 	// IsAnswered means that each switch that is up has answered QueryAdmission.
 	IsAnswered bool
@@ -78,18 +76,18 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	status.Refusal, status.IsAnswered = rack.describeRefusal(entry.key)
 	switch {
 	case entry.activity == activityFailed:
-		status.State = node.VMFailed
+		status.State = api.VMFailed
 	case entry.activity == activityPrepared:
-		status.State = node.VMInactive
+		status.State = api.VMInactive
 	case entry.activity == activitySuperseded:
-		status.State = node.VMSuperseded
+		status.State = api.VMSuperseded
 	case status.Refusal != "":
-		status.State = node.VMRefused
+		status.State = api.VMRefused
 	case entry.isAccepted && !entry.isUnconfirmed && rack.bestPreference != preferenceDown:
 		// Without a link, the address may time out or move unreported.
-		status.State = node.VMDurable
+		status.State = api.VMDurable
 	default:
-		status.State = node.VMPending
+		status.State = api.VMPending
 	}
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
 		status.GuestIPs, status.FurtherIPs, status.MACs = slices.Clone(port.guestIPs), maps.Clone(port.furtherIPs), slices.Compact(slices.Sorted(slices.Values(port.listedMACs)))

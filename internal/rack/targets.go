@@ -3,8 +3,9 @@ package rack
 import (
 	"slices"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // No switch learns an IP on a VLAN or from DHCP, and an IPv6 binding is collected with its address. So a port keeps
@@ -16,7 +17,7 @@ const maxProbeTargets = maxGuestIPs + MaxAllowedMACs
 // recordProbeTarget follows a frame of source, a VM of port. A VRRP master is never silent.
 func (prober *prober) recordProbeTarget(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) {
 	target, isFound := packet.DecodeProbeTarget(frame)
-	if !isFound || packet.HasARPType(frame) || source.key != port.key && packet.IsVRRPMAC(target.MAC) || slices.Contains(port.probeTargets, target) {
+	if !isFound || packet.HasARPType(frame) || source.key != port.key && fabric.IsVRRPMAC(target.MAC) || slices.Contains(port.probeTargets, target) {
 		return
 	}
 	maxCount := 1
@@ -40,13 +41,13 @@ func (prober *prober) recordProbeTarget(now fabric.Instant, rack *rack, port *at
 }
 
 // SetProbeTargets replaces the Arrival.ProbeTargets of the inactive VM with key. ValidateArrival must have accepted targets.
-func (host *Host) SetProbeTargets(id fabric.RackID, key fabric.Key, targets []packet.ProbeTarget) {
+func (host *Host) SetProbeTargets(id fabric.RackID, key fabric.Key, targets []api.ProbeTarget) {
 	if rack := host.racksByID[id]; rack != nil && rack.isPrepared(key) && rack.ports.byKey[key] != nil {
 		rack.ports.byKey[key].probeTargets = slices.Clone(targets)
 	}
 }
 
-func (port *attachedPort) listProbeTargets(mac fabric.MAC) (targets []packet.ProbeTarget) {
+func (port *attachedPort) listProbeTargets(mac fabric.MAC) (targets []api.ProbeTarget) {
 	for _, target := range port.probeTargets {
 		if target.MAC == mac {
 			targets = append(targets, target)
@@ -56,7 +57,7 @@ func (port *attachedPort) listProbeTargets(mac fabric.MAC) (targets []packet.Pro
 }
 
 // writeTargetProbes probes each of targets on port. includesOriginal is that of writeARPProbes.
-func (prober *prober) writeTargetProbes(port *attachedPort, targets []packet.ProbeTarget, includesOriginal bool) {
+func (prober *prober) writeTargetProbes(port *attachedPort, targets []api.ProbeTarget, includesOriginal bool) {
 	for _, target := range targets {
 		prober.host.frame = packet.AppendIPProbe(prober.host.frame[:0], packet.Probe{}, target.MAC, target.IP)
 		if request, isARP := packet.DecodeARP(prober.host.frame); isARP {
@@ -68,14 +69,14 @@ func (prober *prober) writeTargetProbes(port *attachedPort, targets []packet.Pro
 }
 
 // writeTaggedFrame adds tags to host.frame, and writes that to port.
-func (prober *prober) writeTaggedFrame(port *attachedPort, tags packet.VLANTags) {
+func (prober *prober) writeTaggedFrame(port *attachedPort, tags api.VLANTags) {
 	prober.host.frame = packet.InsertVLANTags(prober.host.frame, tags)
 	prober.host.bridge.writeToPort(port, prober.host.frame)
 }
 
 // hasValidProbeTargets reports whether arrival.ProbeTargets has at most maxProbeTargets unicast IPs of its own MACs.
 func (arrival *Arrival) hasValidProbeTargets() bool {
-	return len(arrival.ProbeTargets) <= maxProbeTargets && !slices.ContainsFunc(arrival.ProbeTargets, func(target packet.ProbeTarget) bool {
+	return len(arrival.ProbeTargets) <= maxProbeTargets && !slices.ContainsFunc(arrival.ProbeTargets, func(target api.ProbeTarget) bool {
 		return !target.IP.IsUnicast() || target.MAC != arrival.MAC && !slices.Contains(arrival.MACs, target.MAC)
 	})
 }

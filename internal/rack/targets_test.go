@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func newDHCPRequest(mac fabric.MAC, ip fabric.IPv4) []byte {
@@ -23,12 +24,12 @@ func TestGuestWithoutUntaggedARPIsProbed(t *testing.T) {
 	for name, test := range map[string]struct {
 		frame []byte
 		ip    fabric.IP
-		tags  packet.VLANTags
+		tags  api.VLANTags
 	}{
-		"VLAN":           {packet.AppendGratuitousARP(nil, vm.MAC, ipv4), ipv4.ToIP(), packet.VLANTags{0x8100_0007}},
-		"IPv6":           {advertisement, ipv6, packet.VLANTags{}},
-		"IPv6, two tags": {advertisement, ipv6, packet.VLANTags{0x88a8_0007, 0x8100_0008}},
-		"DHCP":           {newDHCPRequest(vm.MAC, ipv4), ipv4.ToIP(), packet.VLANTags{}},
+		"VLAN":           {packet.AppendGratuitousARP(nil, vm.MAC, ipv4), ipv4.ToIP(), api.VLANTags{0x8100_0007}},
+		"IPv6":           {advertisement, ipv6, api.VLANTags{}},
+		"IPv6, two tags": {advertisement, ipv6, api.VLANTags{0x88a8_0007, 0x8100_0008}},
+		"DHCP":           {newDHCPRequest(vm.MAC, ipv4), ipv4.ToIP(), api.VLANTags{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			expected := packet.InsertVLANTags(packet.AppendIPProbe(nil, packet.Probe{}, vm.MAC, test.ip), test.tags)
@@ -68,12 +69,12 @@ func TestAlternatingDHCPAndARPAreSavedOnce(t *testing.T) {
 }
 
 func TestUntaggedIPKeepsVLANTarget(t *testing.T) {
-	vm, tags := makeVM(1, false), packet.VLANTags{0x8100_0007}
+	vm, tags := makeVM(1, false), api.VLANTags{0x8100_0007}
 	for _, mac := range []fabric.MAC{vm.MAC, serviceMAC} {
 		f, _ := newPortFixture(t, Arrival{VM: vm, MACs: []fabric.MAC{serviceMAC}})
 		f.sendFromPort(vm, packet.AppendGratuitousARP(nil, mac, vm.IP))
 		f.sendFromPort(vm, packet.InsertVLANTags(packet.AppendGratuitousARP(nil, mac, serviceIP), tags))
-		expected := []packet.ProbeTarget{{MAC: mac, IP: serviceIP.ToIP(), Tags: tags}}
+		expected := []api.ProbeTarget{{MAC: mac, IP: serviceIP.ToIP(), Tags: tags}}
 		if status, _ := f.host.GetVM(testRack, getKey(vm)); !slices.Equal(status.ProbeTargets, expected) {
 			t.Errorf("ProbeTargets is %v, expected %v", status.ProbeTargets, expected)
 		}
@@ -82,7 +83,7 @@ func TestUntaggedIPKeepsVLANTarget(t *testing.T) {
 
 func TestProbeTargetOfAnotherMACIsRefused(t *testing.T) {
 	f, other := newFixture(t, nil), makeVM(2, false)
-	arrival := Arrival{VM: makeVM(1, false), ProbeTargets: []packet.ProbeTarget{{MAC: other.MAC, IP: other.IP.ToIP()}}}
+	arrival := Arrival{VM: makeVM(1, false), ProbeTargets: []api.ProbeTarget{{MAC: other.MAC, IP: other.IP.ToIP()}}}
 	if err := f.host.AddVM(f.Now, testRack, arrival); !errors.Is(err, ErrProbeTargets) {
 		t.Errorf("AddVM returned %v, expected %v", err, ErrProbeTargets)
 	}
@@ -90,7 +91,7 @@ func TestProbeTargetOfAnotherMACIsRefused(t *testing.T) {
 
 func TestTruncatedFrameHasNoProbeTarget(t *testing.T) {
 	vm := makeVM(1, false)
-	frame := packet.InsertVLANTags(newDHCPRequest(vm.MAC, vm.IP), packet.VLANTags{0x88a8_0007, 0x8100_0008})
+	frame := packet.InsertVLANTags(newDHCPRequest(vm.MAC, vm.IP), api.VLANTags{0x88a8_0007, 0x8100_0008})
 	for size := packet.EthernetHeaderSize; size <= len(frame); size++ {
 		var isFound bool
 		allocationCount := testing.AllocsPerRun(1, func() { _, isFound = packet.DecodeProbeTarget(frame[:size:size]) })

@@ -1,6 +1,6 @@
 package rack
 
-import "bilvane.example/evpn/internal/core/fabric"
+import "bilvane.example/evpn/api/fabric"
 
 // timer schedules a VM's next announcement. It is canceled if the VM's generation has changed.
 type timer struct {

@@ -3,8 +3,8 @@ package rack
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The announcement of a guest that has not started, or has stopped, is suspended, so no switch probes it. The rack
@@ -36,7 +36,7 @@ func (prober *prober) probeKnownIPs(rack *rack, entry *vm) (hasIP bool) {
 	port := rack.ports.byKey[entry.key]
 	targets := port.listProbeTargets(entry.key.MAC)
 	for _, ip := range port.listKnownIPs(entry) {
-		if target := (packet.ProbeTarget{MAC: entry.key.MAC, IP: ip}); !slices.Contains(targets, target) {
+		if target := (api.ProbeTarget{MAC: entry.key.MAC, IP: ip}); !slices.Contains(targets, target) {
 			targets = append(targets, target)
 		}
 	}

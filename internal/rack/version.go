@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The version of a managed VM is its sequence number, then its revision. Only the orchestrator raises the sequence

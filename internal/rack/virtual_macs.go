@@ -3,8 +3,8 @@ package rack
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A port may also send from the further MACs that mayUseMAC permits. Such a MAC floats: the rack hosts it as an
@@ -116,7 +116,7 @@ func (prober *prober) yieldVirtualMAC(now fabric.Instant, rack *rack, vni fabric
 	if entry == nil {
 		return
 	}
-	if prober.host.lifecycle.supersedeVM(now, rack, entry); entry.seenAt != 0 && now.Sub(entry.presentAt) < learningTime && !packet.IsVRRPMAC(key.MAC) {
+	if prober.host.lifecycle.supersedeVM(now, rack, entry); entry.seenAt != 0 && now.Sub(entry.presentAt) < learningTime && !fabric.IsVRRPMAC(key.MAC) {
 		// The former owner may have sent frame before this location epoch. The address then moves here, and no switch probes it.
 		prober.probeKnownIPs(rack, entry)
 	}

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 )
 
 func TestVirtualMACFollowsItsLastSender(t *testing.T) {
@@ -198,7 +198,7 @@ func TestSupersededPortGetsBroadcastsForItsFurtherMAC(t *testing.T) {
 }
 
 func TestRestoredSupersededPortIsProbedForItsFurtherMAC(t *testing.T) {
-	f, port := newPortFixture(t, Arrival{VM: makeVM(1, false), MACs: []fabric.MAC{serviceMAC}, State: node.VMSuperseded, IsRestored: true})
+	f, port := newPortFixture(t, Arrival{VM: makeVM(1, false), MACs: []fabric.MAC{serviceMAC}, State: api.VMSuperseded, IsRestored: true})
 	if f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, serviceIP)); len(port.frames) == 0 {
 		t.Error("the guest got no probe")
 	}

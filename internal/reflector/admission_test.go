@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func TestAllowDoesNotAdmitRemovedSwitch(t *testing.T) {

@@ -3,8 +3,8 @@ package reflector
 import (
 	"cmp"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/replication/table"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/link/peering/peeringtest"
 	"bilvane.example/evpn/internal/replication/replica"
 )

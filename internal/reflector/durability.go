@@ -3,7 +3,7 @@ package reflector
 import (
 	"errors"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/replication/durability"
 	"bilvane.example/evpn/internal/replication/replica"

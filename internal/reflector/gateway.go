@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/interop/gateway"
 	"bilvane.example/evpn/internal/replication/table"

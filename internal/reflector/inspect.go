@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/interop/gateway"
 	"bilvane.example/evpn/internal/interop/rib"
@@ -44,7 +45,7 @@ type Status struct {
 	IsServing bool            `json:"serving"`
 	// IsSettled means that Reasons is empty. admin.Status carries them in the API.
 	IsSettled           bool             `json:"settled"`
-	Reasons             node.Reasons     `json:"-"`
+	Reasons             api.Reasons      `json:"-"`
 	IsDrained           bool             `json:"drained"`
 	FabricTime          fabric.Timestamp `json:"fabric_time"`
 	Watermark           fabric.Timestamp `json:"collection_horizon"`
@@ -90,34 +91,34 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 }
 
 // listReasons returns why the reflector is not settled.
-func (r *Reflector) listReasons() (reasons node.Reasons) {
-	reasons.AddIf(!r.recovery.isServing, node.Reason{Kind: node.ReasonCatchingUp})
-	reasons.AddIf(r.isDrained, node.Reason{Kind: node.ReasonDrained})
-	reasons.AddIf(r.disk.HasFailed(), node.Reason{Kind: node.ReasonDiskFailing})
+func (r *Reflector) listReasons() (reasons api.Reasons) {
+	reasons.AddIf(!r.recovery.isServing, api.Reason{Kind: api.ReasonCatchingUp})
+	reasons.AddIf(r.isDrained, api.Reason{Kind: api.ReasonDrained})
+	reasons.AddIf(r.disk.HasFailed(), api.Reason{Kind: api.ReasonDiskFailing})
 	unsavedCount := r.disk.CountUnsaved()
-	reasons.AddIf(unsavedCount >= maxSettledUnsavedCount, node.Reason{Kind: node.ReasonDiskBacklog, Count: unsavedCount})
+	reasons.AddIf(unsavedCount >= maxSettledUnsavedCount, api.Reason{Kind: api.ReasonDiskBacklog, Count: unsavedCount})
 	awaited, skipped := r.server.Tracker.ListUncovered()
 	if r.recovery.areSwitchesAwaited {
 		awaited, skipped = append(awaited, skipped...), nil
 	}
 	for _, rack := range r.server.ListAwaitedRacks() {
-		reasons = append(reasons, node.Reason{Kind: node.ReasonRackAwaited, Rack: rack})
+		reasons = append(reasons, api.Reason{Kind: api.ReasonRackAwaited, Rack: rack})
 	}
 	for _, id := range awaited {
-		reasons = append(reasons, node.Reason{Kind: node.ReasonSourceAwaited, Peer: id})
+		reasons = append(reasons, api.Reason{Kind: api.ReasonSourceAwaited, Peer: id})
 	}
 	for _, id := range skipped {
-		reasons = append(reasons, node.Reason{Kind: node.ReasonSourceSkipped, Peer: id})
+		reasons = append(reasons, api.Reason{Kind: api.ReasonSourceSkipped, Peer: id})
 	}
 	isConnected := map[fabric.RouterID]bool{}
 	for _, p := range r.byEndpoint {
 		isConnected[p.id] = true
 	}
 	for _, configured := range r.config.Mesh {
-		reasons.AddIf(!isConnected[configured.RouterID], node.Reason{Kind: node.ReasonSessionDown, Peer: configured.RouterID})
+		reasons.AddIf(!isConnected[configured.RouterID], api.Reason{Kind: api.ReasonSessionDown, Peer: configured.RouterID})
 	}
 	for _, configured := range r.config.Switches {
-		reasons.AddIf(!isConnected[configured.RouterID], node.Reason{Kind: node.ReasonSessionDown, Peer: configured.RouterID})
+		reasons.AddIf(!isConnected[configured.RouterID], api.Reason{Kind: api.ReasonSessionDown, Peer: configured.RouterID})
 	}
 	for _, p := range r.connections {
 		if !p.isClosed && p.IsStarted() {
@@ -141,20 +142,20 @@ func (p *peer) describeState() string {
 }
 
 // GetPeers describes the configured peers, then the others that are connected.
-func (r *Reflector) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
+func (r *Reflector) GetPeers(now fabric.Instant) (peers []api.PeerInfo) {
 	for _, configured := range r.config.Mesh {
-		peers = append(peers, node.PeerInfo{RouterID: configured.RouterID, Address: configured.Address, Role: "reflector", State: "connecting"})
+		peers = append(peers, api.PeerInfo{RouterID: configured.RouterID, Address: configured.Address, Role: "reflector", State: "connecting"})
 	}
 	for _, configured := range r.config.Switches {
-		peers = append(peers, node.PeerInfo{RouterID: configured.RouterID, Address: configured.Address, Role: "switch", State: "connecting"})
+		peers = append(peers, api.PeerInfo{RouterID: configured.RouterID, Address: configured.Address, Role: "switch", State: "connecting"})
 	}
 	for _, p := range r.connections {
 		if p.isClosed || !p.IsStarted() {
 			continue
 		}
-		index := slices.IndexFunc(peers, func(info node.PeerInfo) bool { return info.RouterID == p.id })
+		index := slices.IndexFunc(peers, func(info api.PeerInfo) bool { return info.RouterID == p.id })
 		if index < 0 {
-			index, peers = len(peers), append(peers, node.PeerInfo{Role: "switch"})
+			index, peers = len(peers), append(peers, api.PeerInfo{Role: "switch"})
 		}
 		p.Describe(now, &peers[index])
 		peers[index].State, peers[index].IsActive = p.describeState(), p.isActive || p.neighbor != nil
@@ -162,13 +163,13 @@ func (r *Reflector) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
 	return r.appendStandardPeers(now, peers)
 }
 
-func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberInfo) {
+func (r *Reflector) describeMembers(rack fabric.RackID) (members []api.MemberInfo) {
 	for _, attachment := range r.attachments.byRack[rack] {
 		if attachment.IsRemoved {
 			continue
 		}
 		_, isReachable := slices.BinarySearch(r.topology.Reachable, attachment.Switch)
-		members = append(members, node.MemberInfo{
+		members = append(members, api.MemberInfo{
 			Switch: attachment.Switch, State: attachment.State.String(), Sequence: attachment.Sequence, IsReachable: isReachable,
 			IsThirdParty: attachment.Endpoint.IsThirdParty(),
 		})
@@ -177,10 +178,10 @@ func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberIn
 }
 
 // GetEthernetSegments describes the racks in selected, or else every rack, in ascending order.
-func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []node.EthernetSegmentInfo) {
+func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []api.EthernetSegmentInfo) {
 	for _, rack := range node.SelectRacks(slices.Sorted(maps.Keys(r.attachments.byRack)), selected) {
 		if members := r.describeMembers(rack); len(members) > 0 {
-			racks = append(racks, node.EthernetSegmentInfo{Rack: rack, ESI: r.formatESI(rack), Members: members})
+			racks = append(racks, api.EthernetSegmentInfo{Rack: rack, ESI: r.formatESI(rack), Members: members})
 		}
 	}
 	return racks
@@ -195,7 +196,7 @@ func (r *Reflector) CheckComplete(fabric.VNI) error {
 }
 
 // GetAddress returns the record of key in GetAddressView, which may be a tombstone.
-func (r *Reflector) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
+func (r *Reflector) GetAddress(key fabric.Key) (info api.AddressInfo, isKnown bool) {
 	info.Address, isKnown = r.GetAddressView().Present(r.server.GetAddress(key))
 	info.ESI, info.Members = r.formatESI(info.Rack), r.describeMembers(info.Rack)
 	return info, isKnown
@@ -219,9 +220,9 @@ func (r *Reflector) VisitAddresses(vni fabric.VNI, visit func(fabric.MAC, fabric
 func (r *Reflector) VisitNextHops(func(fabric.RackID, fabric.RouterID)) {}
 
 // GetChanges returns the latest changes of key that are still in the change log, newest first.
-func (r *Reflector) GetChanges(key fabric.Key) (changes []node.AddressChange) {
+func (r *Reflector) GetChanges(key fabric.Key) (changes []api.AddressChange) {
 	for record, appliedAt := range r.server.ListChanges(key) {
-		if changes = append(changes, node.AddressChange{Address: record, AppliedAt: appliedAt}); len(changes) == maxListedChanges {
+		if changes = append(changes, api.AddressChange{Address: record, AppliedAt: appliedAt}); len(changes) == maxListedChanges {
 			break
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // holdRecovery keeps the rounds of a reflector that has lost its table open, while an absent node may have the only copy

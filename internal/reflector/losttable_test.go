@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
@@ -31,7 +32,7 @@ func TestReflectorThatLostItsTableSkipsNoReflector(t *testing.T) {
 			f.connectSwitch(firstSwitch, 1)
 			f.RunFor(time.Minute)
 			status := f.reflector.GetStatus(f.Now)
-			if status.IsServing || !slices.Contains(status.Reasons, node.Reason{Kind: node.ReasonSourceAwaited, Peer: meshPeer.RouterID}) {
+			if status.IsServing || !slices.Contains(status.Reasons, api.Reason{Kind: api.ReasonSourceAwaited, Peer: meshPeer.RouterID}) {
 				t.Fatalf("serving is %t with the reasons %q, expected a wait for %v", status.IsServing, status.Reasons, meshPeer.RouterID)
 			}
 			end(t, f)

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func TestOnlyUnheardThirdPartyRackIsWithdrawn(t *testing.T) {

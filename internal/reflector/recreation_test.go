@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // newRecreatedVM returns the tombstone of a VM with sequence 5 in rack 1, and the record of a later one with that MAC and sequence 1 in rack 2.

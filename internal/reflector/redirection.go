@@ -3,7 +3,7 @@ package reflector
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A VM gets no packet until the switches of its old rack know its new one and redirect. So their feeds do not

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func TestOnlyAMoveFromItsRackEndsAFeedsPause(t *testing.T) {

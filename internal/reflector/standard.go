@@ -3,8 +3,9 @@ package reflector
 import (
 	"errors"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/interop/gateway"
 	"bilvane.example/evpn/internal/interop/rib"
@@ -82,12 +83,12 @@ func (p *peer) removeStandardPeer(now fabric.Instant, cause error) {
 	r.logger.Info("session with a standard speaker closed", "peer", p.id, "cause", cause)
 }
 
-func (r *Reflector) appendStandardPeers(now fabric.Instant, peers []node.PeerInfo) []node.PeerInfo {
+func (r *Reflector) appendStandardPeers(now fabric.Instant, peers []api.PeerInfo) []api.PeerInfo {
 	for _, p := range r.connections {
 		if p.isClosed || !p.isStandard() {
 			continue
 		}
-		info := node.PeerInfo{Role: node.StandardRole, State: "syncing", IsActive: true}
+		info := api.PeerInfo{Role: api.StandardRole, State: "syncing", IsActive: true}
 		if r.standard.GetPeerStatus(p.Connection).IsSynchronized {
 			info.State = "synchronized"
 		}

@@ -3,8 +3,8 @@ package reflector
 import (
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func TestRouteDoesNotReplaceStickyAddress(t *testing.T) {

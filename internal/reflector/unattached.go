@@ -3,9 +3,9 @@ package reflector
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // Addresses are stored, and attachments are not. So after a restart of every node, or a restore, a rack that has left the

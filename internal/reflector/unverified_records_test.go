@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
@@ -19,7 +20,7 @@ func (f *fixture) attachSecondRack() {
 	}})
 }
 
-func (f *fixture) hasReason(expected node.Reason) bool {
+func (f *fixture) hasReason(expected api.Reason) bool {
 	return slices.Contains(f.reflector.GetStatus(f.Now).Reasons, expected)
 }
 
@@ -51,7 +52,7 @@ func TestRecoveryEndsWithTheDecisionOnEachOldRecord(t *testing.T) {
 		f := newUnverifiedRecordFixture(unverifiedRecord)
 		stored, _ := f.collectCommits()
 		f.RunFor(200 * time.Millisecond)
-		if _, isDeleted := stored[unverifiedRecord.Key]; isDeleted || f.isServing() || !f.hasReason(node.Reason{Kind: node.ReasonRackAwaited, Rack: 2}) {
+		if _, isDeleted := stored[unverifiedRecord.Key]; isDeleted || f.isServing() || !f.hasReason(api.Reason{Kind: api.ReasonRackAwaited, Rack: 2}) {
 			t.Errorf("%s: deleted from the disk %t, status %+v; expected a wait for rack 2", name, isDeleted, f.reflector.GetStatus(f.Now))
 		}
 		step.act(f)
@@ -83,7 +84,7 @@ func TestEmptyReflectorWaitsForEverySwitchOnlyAfterStaleCopies(t *testing.T) {
 		f.introduceSwitch(f.first, 1, &wire.Introduction{Incarnation: 1, Watermark: watermark})
 		f.send(f.first, newOffer(copied))
 		f.answerRequest(f.first, copied)
-		if f.RunFor(time.Minute); f.isServing() == isAwaited || f.hasReason(node.Reason{Kind: node.ReasonSourceAwaited, Peer: secondSwitch.RouterID}) != isAwaited {
+		if f.RunFor(time.Minute); f.isServing() == isAwaited || f.hasReason(api.Reason{Kind: api.ReasonSourceAwaited, Peer: secondSwitch.RouterID}) != isAwaited {
 			t.Errorf("with a watermark of %v ago: status %+v, expected a wait: %t", age, f.reflector.GetStatus(f.Now), isAwaited)
 		}
 		f.connectSwitch(secondSwitch, 2)

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/link/mtu"
 	"bilvane.example/evpn/internal/sys/driver"
 	"bilvane.example/evpn/internal/sys/tap"

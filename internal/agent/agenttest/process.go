@@ -4,9 +4,9 @@ import (
 	"sync"
 	"testing/synctest"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/agent/vmstore"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/sys/driver"
 )
 

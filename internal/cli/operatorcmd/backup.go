@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/ops/operator"
@@ -21,8 +21,8 @@ import (
 var errOutput = errors.New("--output")
 
 // writeBackup leaves the file at path as it was unless it succeeds.
-func writeBackup(ctx context.Context, nodes *operator.Fabric, source *operator.Node, request admin.BackupRequest, path string) error {
-	if source.Role != admin.RoleReflector {
+func writeBackup(ctx context.Context, nodes *operator.Fabric, source *operator.Node, request api.BackupRequest, path string) error {
+	if source.Role != api.RoleReflector {
 		return fmt.Errorf("%s is not a reflector that answers", source.Name)
 	}
 	output, err := atomicfile.Create(path, 0o600)
@@ -40,7 +40,7 @@ func writeBackup(ctx context.Context, nodes *operator.Fabric, source *operator.N
 }
 
 func newBackupCommand() *cobra.Command {
-	var request admin.BackupRequest
+	var request api.BackupRequest
 	var options queryOptions
 	var path string
 	command := options.withFabric(&cobra.Command{
@@ -50,10 +50,10 @@ func newBackupCommand() *cobra.Command {
 durable when the command began. An existing FILE is replaced only by a complete backup.`,
 		Example:           "  evpn backup --inventory inventory.yaml --output fabric.tar.gz",
 		Args:              cobra.MaximumNArgs(1),
-		ValidArgsFunction: options.completeNodes(admin.RoleReflector),
+		ValidArgsFunction: options.completeNodes(api.RoleReflector),
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
 		options.nodeNames = arguments
-		sources, err := options.selectTargets(nodes, admin.RoleReflector)
+		sources, err := options.selectTargets(nodes, api.RoleReflector)
 		if len(arguments) == 0 && len(nodes.Nodes) > 1 {
 			sources, err = nodes.ListBackupSources(command.Context())
 		}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // NewCommands returns the top-level commands of this package.

@@ -6,12 +6,12 @@ import (
 	"io"
 	"path/filepath"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/daemon"
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/ops/operator"
 )
@@ -65,12 +65,12 @@ func newConfigValidateCommand() *cobra.Command {
 		ValidArgsFunction: completeFirstArgument(cobra.FixedCompletions([]string{"switch", "reflector", "rack"}, cobra.ShellCompDirectiveNoFileComp)),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			var settings any
-			switch path := arguments[1]; admin.Role(arguments[0]) {
-			case admin.RoleSwitch:
+			switch path := arguments[1]; api.Role(arguments[0]) {
+			case api.RoleSwitch:
 				settings, err = config.LoadSwitch(path)
-			case admin.RoleReflector:
+			case api.RoleReflector:
 				settings, err = config.LoadReflector(path)
-			case admin.RoleRack:
+			case api.RoleRack:
 				settings, err = config.LoadRackHost(path)
 			default:
 				return fmt.Errorf("unknown role %q: expected switch, reflector or rack", arguments[0])
@@ -95,7 +95,7 @@ func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Comma
 		options.registerPacing(command)
 		command.Flags().BoolVar(&options.shouldSkipUnreachable, "skip-unreachable", false, "apply the inventory although some nodes do not answer")
 	}
-	command.Args, command.ValidArgsFunction = cobra.RangeArgs(0, 2), completeFirstArgument(options.completeNodes(admin.RoleReflector, admin.RoleSwitch, admin.RoleRack))
+	command.Args, command.ValidArgsFunction = cobra.RangeArgs(0, 2), completeFirstArgument(options.completeNodes(api.RoleReflector, api.RoleSwitch, api.RoleRack))
 	return options.withFabric(command, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
 		switch {
 		case len(arguments) == 0 && nodes.Inventory == nil:
@@ -142,6 +142,6 @@ func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Comma
 	})
 }
 
-func formatChange(change config.Change) []field {
+func formatChange(change api.ConfigChange) []field {
 	return []field{{"key", change.Key}, {"from", change.From}, {"to", change.To}, {"needs_restart", change.NeedsRestart}}
 }

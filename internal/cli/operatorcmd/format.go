@@ -13,9 +13,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // field is one cell of a table, with the name of its column.
@@ -92,7 +91,7 @@ func formatKey(row []field) string {
 
 func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
 
-func formatPeer(peer node.PeerInfo) []field {
+func formatPeer(peer api.PeerInfo) []field {
 	return []field{
 		{"peer", peer.RouterID}, {"address", peer.Address}, {"role", peer.Role}, {"state", peer.State}, {"bfd", peer.BFD},
 		{"active", peer.IsActive}, {"uptime", formatSeconds(peer.UptimeSeconds)},
@@ -100,11 +99,11 @@ func formatPeer(peer node.PeerInfo) []field {
 	}
 }
 
-func formatLink(link admin.Link) []field {
+func formatLink(link api.Link) []field {
 	return []field{{"rack", link.Rack}, {"switch", link.Switch}, {"state", link.State}, {"carrier", link.HasCarrier}, {"remote_bfd", link.RemoteBFDState}}
 }
 
-func formatMembers(members []node.MemberInfo) string {
+func formatMembers(members []api.MemberInfo) string {
 	texts := make([]string, len(members))
 	for index, member := range members {
 		texts[index] = fmt.Sprintf("%v %s", member.Switch, member.State)
@@ -118,7 +117,7 @@ func formatMembers(members []node.MemberInfo) string {
 	return strings.Join(texts, ", ")
 }
 
-func formatEthernetSegment(segment node.EthernetSegmentInfo) []field {
+func formatEthernetSegment(segment api.EthernetSegmentInfo) []field {
 	var nextHops []string
 	var latest fabric.Sequence
 	for _, member := range segment.Members {
@@ -133,7 +132,7 @@ func formatEthernetSegment(segment node.EthernetSegmentInfo) []field {
 	}
 }
 
-func formatAddress(info node.AddressInfo) []field {
+func formatAddress(info api.AddressInfo) []field {
 	state := "live"
 	if info.IsWithdrawn() {
 		state = "withdrawn"
@@ -144,7 +143,7 @@ func formatAddress(info node.AddressInfo) []field {
 	}
 }
 
-func writeStatusTable(output io.Writer, answers []nodeAnswer[admin.Status], getName func(fabric.RouterID) string) error {
+func writeStatusTable(output io.Writer, answers []nodeAnswer[api.Status], getName func(fabric.RouterID) string) error {
 	rows := make([][]field, len(answers))
 	for index, answer := range answers {
 		status := answer.Result
@@ -158,7 +157,7 @@ func writeStatusTable(output io.Writer, answers []nodeAnswer[admin.Status], getN
 }
 
 // writeStatusDetail prints the JSON of status as block YAML, with its keys in their order.
-func writeStatusDetail(output io.Writer, status admin.Status) error {
+func writeStatusDetail(output io.Writer, status api.Status) error {
 	data, err := json.Marshal(status)
 	if err != nil {
 		return err
@@ -196,13 +195,13 @@ func formatLocality(isLocal bool) string {
 	return "remote"
 }
 
-func formatBFDSession(session node.BFDSessionInfo) []field {
+func formatBFDSession(session api.BFDSessionInfo) []field {
 	return []field{
 		{"peer", session.Peer}, {"peer_address", session.Address}, {"status", session.State}, {"attachment", session.Attachment}, {"drained", session.IsDrained},
 	}
 }
 
-func formatElection(election node.Election) []field {
+func formatElection(election api.Election) []field {
 	texts := make([]string, len(election.Candidates))
 	for index, candidate := range election.Candidates {
 		texts[index] = fmt.Sprintf("%v %s %d", candidate.Switch, candidate.Rank, candidate.Weight)

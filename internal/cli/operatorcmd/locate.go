@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -66,7 +66,7 @@ func writeLocation(output io.Writer, nodes *operator.Fabric, location *operator.
 		fmt.Sprintf("  sequence  %d (MAC mobility %s)", location.Sequence, fabric.FormatMobility(location.Mobility)),
 	}
 	for _, member := range location.Members {
-		line := "  switch    " + nodes.GetName(member.Switch) + ": " + formatMembers([]node.MemberInfo{member})
+		line := "  switch    " + nodes.GetName(member.Switch) + ": " + formatMembers([]api.MemberInfo{member})
 		if member.Switch == location.DesignatedForwarder {
 			line += ", designated forwarder"
 		}

@@ -5,18 +5,18 @@ import (
 	"fmt"
 	"io"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
 func newDrainCommand(isDrained bool) *cobra.Command {
 	var options queryOptions
-	request := admin.DrainRequest{IsDrained: isDrained}
+	request := api.DrainRequest{IsDrained: isDrained}
 	command, outcome := &cobra.Command{
 		Use:     "undrain NODE",
 		Short:   "Return a drained node or link to service",
@@ -36,7 +36,7 @@ reflector; 2 after any other error.`,
 		}, "is drained"
 		command.Flags().BoolVar(&request.IsForced, "force", false, "drain even a rack's last active link or a switch's last reflector")
 	}
-	command.Args, command.ValidArgsFunction = cobra.ExactArgs(1), options.completeNodes(admin.RoleReflector, admin.RoleSwitch)
+	command.Args, command.ValidArgsFunction = cobra.ExactArgs(1), options.completeNodes(api.RoleReflector, api.RoleSwitch)
 	options.register(command)
 	addRackFlag(command, &request.Rack, "only the link to this ")
 	return options.withFabric(command, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
@@ -55,7 +55,7 @@ reflector; 2 after any other error.`,
 		if drained.SaveError != "" {
 			command.PrintErrf("evpn: warning: a restart of %s undoes this, because it could not save the change: %s\n", target.Name, drained.SaveError)
 		}
-		return result.Write(command, nodeAnswer[admin.DrainRequest]{Node: target.Name, Result: request}, result.FormatLine("%s %s.", subject, outcome))
+		return result.Write(command, nodeAnswer[api.DrainRequest]{Node: target.Name, Result: request}, result.FormatLine("%s %s.", subject, outcome))
 	})
 }
 
@@ -70,7 +70,7 @@ Exit codes: 0 if there is none; 1 if there is one, or a switch did not answer; 2
 		Example: "  evpn duplicates\n  evpn duplicates freeze 02:00:00:00:00:01 --rack 3\n  evpn duplicates clear 02:00:00:00:00:01",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
-		if len(nodes.ListNodes(admin.RoleSwitch)) == 0 {
+		if len(nodes.ListNodes(api.RoleSwitch)) == 0 {
 			return errors.New("--admin names no switch, and only switches detect duplicates")
 		}
 		duplicates, queryErr := nodes.ListDuplicates(command.Context())

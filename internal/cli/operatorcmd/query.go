@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/ops/operator"
 )
@@ -85,7 +85,7 @@ func (options *queryOptions) withFabric(command *cobra.Command, action fabricAct
 }
 
 // completeNodes completes the names of the nodes that have one of roles.
-func (options *queryOptions) completeNodes(roles ...admin.Role) cobra.CompletionFunc {
+func (options *queryOptions) completeNodes(roles ...api.Role) cobra.CompletionFunc {
 	return func(command *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
 		if nodes, err := options.openFabric(command); err == nil {
 			for _, member := range nodes.ListNodes(roles...) {
@@ -98,7 +98,7 @@ func (options *queryOptions) completeNodes(roles ...admin.Role) cobra.Completion
 
 // selectTargets returns the nodes that --node names, or else those that have one of defaultRoles.
 // A socket that did not answer, or the only one, is always included, so that its error is reported.
-func (options *queryOptions) selectTargets(nodes *operator.Fabric, defaultRoles ...admin.Role) (targets []*operator.Node, err error) {
+func (options *queryOptions) selectTargets(nodes *operator.Fabric, defaultRoles ...api.Role) (targets []*operator.Node, err error) {
 	for _, name := range options.nodeNames {
 		target, err := nodes.FindNode(name)
 		if err != nil {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/ops/operator"
 )
@@ -19,7 +19,7 @@ const exitPollInterval = 100 * time.Millisecond
 // readyOptions holds the flags of 'evpn deploy ready'.
 type readyOptions struct {
 	inventoryOptions
-	admin.Readiness
+	client.Readiness
 	socketPath string
 	timeout    time.Duration
 	pid        int
@@ -72,7 +72,7 @@ func (options *readyOptions) selectWait(names []string) (func(context.Context) e
 		return nil, errors.New("node names need --inventory")
 	case options.socketPath != "":
 		return func(ctx context.Context) error {
-			return admin.NewClient(options.socketPath).WaitUntilReady(ctx, options.Readiness)
+			return client.NewUnix(options.socketPath).WaitUntilReady(ctx, options.Readiness)
 		}, nil
 	}
 	nodes, err := options.openInventory(operator.Timeouts{Timeout: defaultQueryTimeout})

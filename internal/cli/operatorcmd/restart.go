@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
@@ -51,7 +52,7 @@ It also goes on to the next node before the standard speakers have synchronized 
 Exit codes: 0 once every node is back; 1 if some were skipped; 2 after any other error.`,
 		Example: "  evpn restart --all\n  evpn restart --all --inventory inventory.yaml\n" +
 			"  evpn restart --all --admin /run/evpn --exec 'systemctl restart evpn-$EVPN_NODE'",
-		ValidArgsFunction: options.completeNodes(admin.RoleReflector, admin.RoleSwitch, admin.RoleRack),
+		ValidArgsFunction: options.completeNodes(api.RoleReflector, api.RoleSwitch, api.RoleRack),
 	}, options.restartNodes)
 	options.register(command)
 	flags := command.Flags()
@@ -67,7 +68,7 @@ Exit codes: 0 once every node is back; 1 if some were skipped; 2 after any other
 }
 
 // selectMethod sets RestartNode, and returns the roles that it can restart.
-func (options *restartOptions) selectMethod(ctx context.Context, nodes *operator.Fabric) ([]admin.Role, error) {
+func (options *restartOptions) selectMethod(ctx context.Context, nodes *operator.Fabric) ([]api.Role, error) {
 	if err := resolveBinary(ctx, &options.binaryPath); err != nil {
 		return nil, fmt.Errorf("--binary: %w", err)
 	}
@@ -85,9 +86,9 @@ func (options *restartOptions) selectMethod(ctx context.Context, nodes *operator
 	}
 	if nodes.Lab != nil {
 		// Its rack processes hold the workload, which is the checker's ground truth.
-		return []admin.Role{admin.RoleReflector, admin.RoleSwitch}, nil
+		return []api.Role{api.RoleReflector, api.RoleSwitch}, nil
 	}
-	return []admin.Role{admin.RoleReflector, admin.RoleSwitch, admin.RoleRack}, nil
+	return []api.Role{api.RoleReflector, api.RoleSwitch, api.RoleRack}, nil
 }
 
 func (options *restartOptions) planRestart(ctx context.Context, nodes *operator.Fabric, names []string) (*operator.RollingRestart, error) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/cli/result"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -33,7 +33,7 @@ and apply it to the nodes that answer. Nothing changes if one of them still work
 Exit codes: 0 once retired; 1 if one of them still works or is unknown, or another node does not
 answer; 2 after any other error.`,
 		Example:           "  evpn retire leaf-2 rr-1 --inventory inventory.yaml\n  evpn retire --rack 7 --inventory inventory.yaml --dry-run",
-		ValidArgsFunction: options.completeNodes(admin.RoleReflector, admin.RoleSwitch, admin.RoleRack),
+		ValidArgsFunction: options.completeNodes(api.RoleReflector, api.RoleSwitch, api.RoleRack),
 	}, options.retireNodes)
 	options.register(command)
 	options.registerPacing(command)

@@ -11,9 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/cli/result"
-	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -74,13 +73,13 @@ func compareInventory(command *cobra.Command, nodes *operator.Fabric) error {
 		if len(rollout.Differences) == 0 {
 			return describeNothingFound("No change", len(rollout.Skipped) > 0)(output)
 		}
-		var answers []nodeAnswer[[]config.Change]
+		var answers []nodeAnswer[[]api.ConfigChange]
 		for _, difference := range rollout.Differences {
 			changes := difference.Changes
 			if len(changes) == 0 {
-				changes = []config.Change{{Key: "(only the node's file)"}}
+				changes = []api.ConfigChange{{Key: "(only the node's file)"}}
 			}
-			answers = append(answers, nodeAnswer[[]config.Change]{Node: difference.Node, Result: changes})
+			answers = append(answers, nodeAnswer[[]api.ConfigChange]{Node: difference.Node, Result: changes})
 		}
 		return writeTable(output, groupRows(answers, formatChange, true))
 	})
@@ -106,10 +105,10 @@ func (options *rolloutOptions) applyInventory(command *cobra.Command, nodes *ope
 
 func (options *rolloutOptions) planRollout(command *cobra.Command, nodes *operator.Fabric) (*operator.Rollout, error) {
 	catchBrokenPipe()
-	options.ReportStep = func(name string, phase admin.InstallPhase) {
+	options.ReportStep = func(name string, phase api.InstallPhase) {
 		if !result.IsJSON(command) {
-			fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", name, map[admin.InstallPhase]string{
-				admin.PhaseAdd: "additions applied", admin.PhaseDropReflectors: "old reflectors dropped", admin.PhaseFinish: "applied and saved",
+			fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", name, map[api.InstallPhase]string{
+				api.PhaseAdd: "additions applied", api.PhaseDropReflectors: "old reflectors dropped", api.PhaseFinish: "applied and saved",
 			}[phase])
 		}
 	}

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -35,13 +35,13 @@ nothing matched; 2 if no node answered or the command line is invalid.`,
 	}
 	options.register(command)
 	command.PersistentFlags().StringSliceVar(&options.nodeNames, "node", nil, "`name` or router ID of a node, such as switch-3; may be repeated")
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("node", options.completeNodes(admin.RoleReflector, admin.RoleSwitch, admin.RoleRack)))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("node", options.completeNodes(api.RoleReflector, api.RoleSwitch, api.RoleRack)))
 	command.AddCommand(
 		newShowStatusCommand(options), newShowSegmentsCommand(options), newShowForwardersCommand(options),
 		newShowMACCommand(options), newShowIPCommand(options), newShowVNICommand(options), newShowRoutesCommand(options),
-		newShowListCommand(options, "peers", "BGP sessions", (*admin.Client).GetPeers, formatPeer, admin.RoleReflector, admin.RoleSwitch),
-		newShowListCommand(options, "bfd", "BFD sessions", admin.ListBFDSessions.Bind(admin.Empty{}), formatBFDSession, admin.RoleReflector, admin.RoleSwitch),
-		newShowListCommand(options, "links", "links as their racks see them", (*admin.Client).GetLinks, formatLink, admin.RoleRack),
+		newShowListCommand(options, "peers", "BGP sessions", (*client.Client).GetPeers, formatPeer, api.RoleReflector, api.RoleSwitch),
+		newShowListCommand(options, "bfd", "BFD sessions", client.Bind(api.ListBFDSessions, api.Empty{}), formatBFDSession, api.RoleReflector, api.RoleSwitch),
+		newShowListCommand(options, "links", "links as their racks see them", (*client.Client).GetLinks, formatLink, api.RoleRack),
 	)
 	return command
 }
@@ -53,11 +53,11 @@ func newShowStatusCommand(options *queryOptions) *cobra.Command {
 		Example: "  evpn show status\n  evpn show status --node reflector-0",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
-		targets, err := options.selectTargets(nodes, admin.RoleReflector, admin.RoleSwitch, admin.RoleRack)
+		targets, err := options.selectTargets(nodes, api.RoleReflector, api.RoleSwitch, api.RoleRack)
 		if err != nil {
 			return err
 		}
-		return runQuery(command, nodes, targets, (*admin.Client).GetStatus, func(answers []nodeAnswer[admin.Status]) error {
+		return runQuery(command, nodes, targets, (*client.Client).GetStatus, func(answers []nodeAnswer[api.Status]) error {
 			if len(targets) == 1 {
 				return writeStatusDetail(command.OutOrStdout(), answers[0].Result)
 			}
@@ -66,7 +66,7 @@ func newShowStatusCommand(options *queryOptions) *cobra.Command {
 	})
 }
 
-func requireServing(answers []nodeAnswer[admin.Status]) error {
+func requireServing(answers []nodeAnswer[api.Status]) error {
 	var names []string
 	for _, answer := range answers {
 		if !answer.Result.IsServing {
@@ -81,7 +81,7 @@ func requireServing(answers []nodeAnswer[admin.Status]) error {
 
 // newShowListCommand returns a command without flags of its own that asks the nodes of roles.
 func newShowListCommand[Row any](
-	options *queryOptions, name, subject string, query operator.Query[[]Row], format func(Row) []field, roles ...admin.Role,
+	options *queryOptions, name, subject string, query operator.Query[[]Row], format func(Row) []field, roles ...api.Role,
 ) *cobra.Command {
 	return options.withFabric(&cobra.Command{
 		Use: name, Short: "Show " + subject, Example: "  evpn show " + name, Args: cobra.NoArgs,
@@ -126,14 +126,14 @@ func newShowSegmentsCommand(options *queryOptions) *cobra.Command {
 }
 
 // selectRack returns the query for rack, or for all racks if it is fabric.NoRack.
-func selectRack(rack fabric.RackID) operator.Query[[]node.EthernetSegmentInfo] {
+func selectRack(rack fabric.RackID) operator.Query[[]api.EthernetSegmentInfo] {
 	if rack == fabric.NoRack {
-		return admin.ListRacks()
+		return client.ListRacks()
 	}
-	return admin.ListRacks(rack)
+	return client.ListRacks(rack)
 }
 
-func requireEqualSettings(answers []nodeAnswer[[]node.EthernetSegmentInfo]) error {
+func requireEqualSettings(answers []nodeAnswer[[]api.EthernetSegmentInfo]) error {
 	firstByRack := map[fabric.RackID]nodeAnswer[string]{}
 	for _, answer := range answers {
 		for _, segment := range answer.Result {
@@ -150,7 +150,7 @@ func requireEqualSettings(answers []nodeAnswer[[]node.EthernetSegmentInfo]) erro
 }
 
 func newShowForwardersCommand(options *queryOptions) *cobra.Command {
-	var filter admin.ElectionFilter
+	var filter api.ElectionFilter
 	command := options.withFabric(&cobra.Command{
 		Use:     "df --rack ID",
 		Short:   "Show a rack's designated forwarder of each tenant segment, and why it won",
@@ -162,10 +162,10 @@ func newShowForwardersCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if targets[0].Role != admin.RoleSwitch {
+		if targets[0].Role != api.RoleSwitch {
 			return fmt.Errorf("switch of rack %d %w", filter.Rack, operator.ErrNotFound)
 		}
-		return showRows(command, nodes, targets, admin.ListElections.Bind(filter), formatElection,
+		return showRows(command, nodes, targets, client.Bind(api.ListElections, filter), formatElection,
 			fmt.Errorf("rack %d hosts no matching tenant segment", filter.Rack))
 	})
 	addRackFlag(command, &filter.Rack, "")

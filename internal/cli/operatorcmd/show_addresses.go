@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -41,7 +41,7 @@ type routeEntry struct {
 	Sequence fabric.Sequence   `json:"sequence"`
 }
 
-func addAddressFlags(command *cobra.Command, filter *admin.AddressFilter) {
+func addAddressFlags(command *cobra.Command, filter *api.AddressFilter) {
 	addVNIFlag(command, &filter.VNI)
 	addRackFlag(command, &filter.Rack, "only this ")
 	command.Flags().IntVar(&filter.Limit, "limit", 1000, "list at most `N` addresses per node")
@@ -55,12 +55,12 @@ func reportTruncation(command *cobra.Command, count, limit int) {
 
 // listMACEntries also returns the node's racks, and reports on stderr if filter.Limit may have cut the list.
 func listMACEntries(
-	ctx context.Context, command *cobra.Command, client *admin.Client, filter admin.AddressFilter,
-) (entries []macEntry, segments []node.EthernetSegmentInfo, err error) {
-	if segments, err = selectRack(filter.Rack)(client, ctx); err != nil {
+	ctx context.Context, command *cobra.Command, nodeClient *client.Client, filter api.AddressFilter,
+) (entries []macEntry, segments []api.EthernetSegmentInfo, err error) {
+	if segments, err = selectRack(filter.Rack)(nodeClient, ctx); err != nil {
 		return nil, nil, err
 	}
-	records, err := admin.ListAddresses.Bind(filter)(client, ctx)
+	records, err := client.Bind(api.ListAddresses, filter)(nodeClient, ctx)
 	reportTruncation(command, len(records), filter.Limit)
 	byRack := map[fabric.RackID]macEntry{}
 	for _, segment := range segments {
@@ -75,7 +75,7 @@ func listMACEntries(
 	return entries, segments, err
 }
 
-func listVTEPs(members []node.MemberInfo) (vteps []fabric.RouterID) {
+func listVTEPs(members []api.MemberInfo) (vteps []fabric.RouterID) {
 	for _, member := range members {
 		if member.State != fabric.LinkDown.String() && member.IsReachable {
 			vteps = append(vteps, member.Switch)
@@ -85,7 +85,7 @@ func listVTEPs(members []node.MemberInfo) (vteps []fabric.RouterID) {
 }
 
 func newShowMACCommand(options *queryOptions) *cobra.Command {
-	var filter admin.AddressFilter
+	var filter api.AddressFilter
 	command := options.withFabric(&cobra.Command{
 		Use:     "mac [ADDRESS]",
 		Short:   "Show a node's MAC table, or where each node has one address",
@@ -104,8 +104,8 @@ func newShowMACCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) ([]macEntry, error) {
-			entries, _, err := listMACEntries(ctx, command, client, filter)
+		return showRows(command, nodes, targets, func(nodeClient *client.Client, ctx context.Context) ([]macEntry, error) {
+			entries, _, err := listMACEntries(ctx, command, nodeClient, filter)
 			return entries, err
 		}, formatMACEntry, errors.New("no address matches"))
 	})
@@ -114,7 +114,7 @@ func newShowMACCommand(options *queryOptions) *cobra.Command {
 }
 
 func showAddress(command *cobra.Command, options *queryOptions, nodes *operator.Fabric, key fabric.Key) error {
-	targets, err := options.selectTargets(nodes, admin.RoleReflector, admin.RoleSwitch)
+	targets, err := options.selectTargets(nodes, api.RoleReflector, api.RoleSwitch)
 	if err != nil {
 		return err
 	}
@@ -125,17 +125,17 @@ func showAddress(command *cobra.Command, options *queryOptions, nodes *operator.
 		}
 		key = record.Key
 	}
-	return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) ([]node.AddressInfo, error) {
-		info, err := client.GetAddress(ctx, key)
+	return showRows(command, nodes, targets, func(nodeClient *client.Client, ctx context.Context) ([]api.AddressInfo, error) {
+		info, err := nodeClient.GetAddress(ctx, key)
 		if info == nil {
 			return nil, err
 		}
-		return []node.AddressInfo{*info}, err
+		return []api.AddressInfo{*info}, err
 	}, formatAddress, fmt.Errorf("no node has %v in tenant segment %d", key.MAC, key.VNI))
 }
 
 func newShowVNICommand(options *queryOptions) *cobra.Command {
-	var filter admin.TenantSegmentFilter
+	var filter api.TenantSegmentFilter
 	command := options.withFabric(&cobra.Command{
 		Use:     "vni",
 		Short:   "Show tenant segments: all of them, or those that a switch imports",
@@ -146,14 +146,14 @@ func newShowVNICommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, nodes, targets, admin.ListTenantSegments.Bind(filter), formatTenantSegment, errors.New("no tenant segment matches"))
+		return showRows(command, nodes, targets, client.Bind(api.ListTenantSegments, filter), formatTenantSegment, errors.New("no tenant segment matches"))
 	})
 	addVNIFlag(command, &filter.VNI)
 	return command
 }
 
 func newShowRoutesCommand(options *queryOptions) *cobra.Command {
-	var filter admin.AddressFilter
+	var filter api.AddressFilter
 	var routeTypes []int
 	command := options.withFabric(&cobra.Command{
 		Use:     "routes",
@@ -170,13 +170,13 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) (routes []routeEntry, err error) {
+		return showRows(command, nodes, targets, func(nodeClient *client.Client, ctx context.Context) (routes []routeEntry, err error) {
 			var entries []macEntry
-			var segments []node.EthernetSegmentInfo
+			var segments []api.EthernetSegmentInfo
 			if slices.Contains(routeTypes, routeTypeMACIP) || slices.Contains(routeTypes, routeTypeMulticast) {
-				entries, segments, err = listMACEntries(ctx, command, client, filter)
+				entries, segments, err = listMACEntries(ctx, command, nodeClient, filter)
 			} else {
-				segments, err = selectRack(filter.Rack)(client, ctx)
+				segments, err = selectRack(filter.Rack)(nodeClient, ctx)
 			}
 			if filter.VNI != 0 {
 				segments = nil
@@ -189,7 +189,7 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 	return command
 }
 
-func listRoutes(entries []macEntry, segments []node.EthernetSegmentInfo) (routes []routeEntry) {
+func listRoutes(entries []macEntry, segments []api.EthernetSegmentInfo) (routes []routeEntry) {
 	for _, segment := range segments {
 		for _, member := range segment.Members {
 			// The single-homed hosts of a third-party switch have no Ethernet segment.
@@ -236,7 +236,7 @@ func formatRoute(route routeEntry) []field {
 	return []field{{"network", route.Network}, {"vni", route.VNI}, {"next_hop", joinValues(route.NextHops)}, {"esi", route.ESI}, {"sequence", route.Sequence}}
 }
 
-func formatTenantSegment(segment admin.TenantSegment) []field {
+func formatTenantSegment(segment api.TenantSegment) []field {
 	return []field{
 		{"vni", segment.VNI}, {"type", "L2"}, {"macs", segment.MACCount}, {"arps", segment.IPCount},
 		{"racks", segment.RackCount}, {"withdrawn", segment.TombstoneCount},

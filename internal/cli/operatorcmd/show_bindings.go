@@ -7,13 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
 func newShowIPCommand(options *queryOptions) *cobra.Command {
-	var filter admin.AddressFilter
+	var filter api.AddressFilter
 	command := options.withFabric(&cobra.Command{
 		Use:     "ip [ADDRESS]",
 		Short:   "Show the IPv6 and further IPv4 addresses that a node binds to MACs",
@@ -29,8 +30,8 @@ func newShowIPCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) ([]fabric.Binding, error) {
-			records, err := admin.ListBindings.Bind(filter)(client, ctx)
+		return showRows(command, nodes, targets, func(nodeClient *client.Client, ctx context.Context) ([]fabric.Binding, error) {
+			records, err := client.Bind(api.ListBindings, filter)(nodeClient, ctx)
 			reportTruncation(command, len(records), filter.Limit)
 			return slices.DeleteFunc(records, func(record fabric.Binding) bool { return record.IsWithdrawn() }), err
 		}, formatBinding, errors.New("no binding matches; 'evpn show mac' lists each MAC's first IPv4 address"))

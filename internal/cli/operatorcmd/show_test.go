@@ -4,18 +4,18 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func TestTableGroupsEqualAnswers(t *testing.T) {
-	current := []node.AddressInfo{{
+	current := []api.AddressInfo{{
 		Address: fabric.Address{Key: fabric.Key{VNI: 7}, IP: 10<<24 | 9, Rack: 2, Sequence: 5},
-		Members: []node.MemberInfo{{Switch: 10<<24 | 1, State: "up"}},
+		Members: []api.MemberInfo{{Switch: 10<<24 | 1, State: "up"}},
 	}}
-	stale := []node.AddressInfo{{Address: fabric.Address{Key: fabric.Key{VNI: 7}, Rack: 1, Sequence: 4, WithdrawnAt: 1}}}
+	stale := []api.AddressInfo{{Address: fabric.Address{Key: fabric.Key{VNI: 7}, Rack: 1, Sequence: 4, WithdrawnAt: 1}}}
 	var output strings.Builder
-	err := writeTable(&output, groupRows([]nodeAnswer[[]node.AddressInfo]{
+	err := writeTable(&output, groupRows([]nodeAnswer[[]api.AddressInfo]{
 		{Node: "switch-0", Result: current},
 		{Node: "switch-1", Result: stale},
 		{Node: "switch-2", Result: current},

@@ -10,12 +10,12 @@ import (
 	"strings"
 	"time"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -57,7 +57,7 @@ Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if 
 	command.Flags().Uint16Var(&flow.SourcePort, "source-port", 49152, "UDP source `port`, which selects among equal paths")
 	command.Flags().Uint16Var(&flow.DestinationPort, "destination-port", 7, "UDP destination `port`")
 	command.Flags().StringVar(&ingressName, "ingress", "", "start at this `switch` instead of the one that the source rack selects")
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("ingress", options.completeNodes(admin.RoleSwitch)))
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("ingress", options.completeNodes(api.RoleSwitch)))
 	return command
 }
 
@@ -174,7 +174,7 @@ func newCaptureCommand() *cobra.Command {
 It runs until --count, --duration or Ctrl-C. The summary goes to stderr if FILE is "-".`,
 		Example:           "  evpn capture switch-0 --rack 3 --output link.pcap --duration 10s\n  evpn capture switch-0 --rack 3 --output - | tshark -r -",
 		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: options.completeNodes(admin.RoleSwitch),
+		ValidArgsFunction: options.completeNodes(api.RoleSwitch),
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
 		target, err := nodes.FindNode(arguments[0])
 		if err != nil {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/cli/result"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -25,10 +25,10 @@ const vmCallTimeout = 10 * time.Second
 type vmOptions struct {
 	inventoryOptions
 	socketPath string
-	vm         admin.VM
+	vm         api.VM
 	// nodes is nil without --inventory. client is that of the process of vm.Rack.
 	nodes  *operator.Fabric
-	client *admin.Client
+	client *client.Client
 }
 
 func newVMCommand() *cobra.Command {
@@ -44,7 +44,7 @@ func newVMCommand() *cobra.Command {
 // openClient sets nodes and client. With an inventory, only a command that needs no rack has no client.
 func (options *vmOptions) openClient(command *cobra.Command, _ []string) (err error) {
 	if !command.Flags().Changed("inventory") {
-		options.client = admin.NewClient(options.socketPath)
+		options.client = client.NewUnix(options.socketPath)
 		return nil
 	}
 	options.nodes, err = options.openInventory(operator.Timeouts{Timeout: vmCallTimeout, StragglerTimeout: stragglerTimeout})
@@ -54,7 +54,7 @@ func (options *vmOptions) openClient(command *cobra.Command, _ []string) (err er
 	return err
 }
 
-func (options *vmOptions) findClient(rack fabric.RackID) (*admin.Client, error) {
+func (options *vmOptions) findClient(rack fabric.RackID) (*client.Client, error) {
 	hosts := options.nodes.ListRackProcesses(rack)
 	if len(hosts) == 0 {
 		return nil, fmt.Errorf("rack %d is not in %s", rack, options.inventoryPath)
@@ -75,7 +75,7 @@ func (options *vmOptions) addFlags(command *cobra.Command) {
 }
 
 // newCommand returns a command that prints the VM that run returns, after outcome.
-func (options *vmOptions) newCommand(name, summary, outcome string, run func(context.Context) (admin.VM, error)) *cobra.Command {
+func (options *vmOptions) newCommand(name, summary, outcome string, run func(context.Context) (api.VM, error)) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
 		defer cancel()
@@ -97,7 +97,7 @@ func getNamespacePath(nameOrPath string) string {
 	return filepath.Join("/run/netns", nameOrPath)
 }
 
-func addDeviceFlags(command *cobra.Command, vm *admin.VM, prefix string) {
+func addDeviceFlags(command *cobra.Command, vm *api.VM, prefix string) {
 	flags := command.Flags()
 	flags.StringVar(&vm.TAP, prefix+"tap", "", "existing TAP `device` whose interface is the VM")
 	flags.StringVar(&vm.Interface, prefix+"interface", "", "the host's `device` of the VM, such as a TAP device that QEMU has open")
@@ -108,7 +108,7 @@ func newAttachCommand() *cobra.Command {
 	var options vmOptions
 	var port portFlags
 	vm := &options.vm
-	command := options.newCommand("attach", "Attach a VM to a tenant segment", "attached to", func(ctx context.Context) (admin.VM, error) {
+	command := options.newCommand("attach", "Attach a VM to a tenant segment", "attached to", func(ctx context.Context) (api.VM, error) {
 		if err := port.parseInto(vm); err != nil {
 			return *vm, err
 		}
@@ -116,7 +116,7 @@ func newAttachCommand() *cobra.Command {
 			return *vm, errors.New("--ips is empty, expected at least one address")
 		}
 		if vm.IsInactive {
-			vm.ReservedMACs = admin.SelectVirtualMACs(vm.MACs)
+			vm.ReservedMACs = api.SelectVirtualMACs(vm.MACs)
 		}
 		vm.Namespace = getNamespacePath(vm.Namespace)
 		return options.client.AttachVM(ctx, *vm)
@@ -137,8 +137,8 @@ func newAttachCommand() *cobra.Command {
 
 func newDetachCommand() *cobra.Command {
 	var options vmOptions
-	var request admin.DetachRequest
-	command := options.newCommand("detach", "Delete a VM and release its device", "detached from", func(ctx context.Context) (admin.VM, error) {
+	var request api.DetachRequest
+	command := options.newCommand("detach", "Delete a VM and release its device", "detached from", func(ctx context.Context) (api.VM, error) {
 		request.VMName = options.vm.GetName()
 		return options.client.DetachVM(ctx, request)
 	})
@@ -149,7 +149,7 @@ func newDetachCommand() *cobra.Command {
 	return command
 }
 
-func writeVMs(list ...admin.VMStatus) func(io.Writer) error {
+func writeVMs(list ...api.VMStatus) func(io.Writer) error {
 	return func(output io.Writer) error {
 		var rows [][]field
 		for _, vm := range list {
@@ -177,7 +177,7 @@ func newVMListCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
 			defer cancel()
-			query := admin.ListVMs.Bind(admin.VMFilter(options.vm.GetName()))
+			query := client.Bind(api.ListVMs, api.VMFilter(options.vm.GetName()))
 			if options.nodes != nil {
 				return options.listFabricVMs(command, query)
 			}
@@ -192,8 +192,8 @@ func newVMListCommand() *cobra.Command {
 	return command
 }
 
-func (options *vmOptions) listFabricVMs(command *cobra.Command, query operator.Query[[]admin.VMStatus]) error {
-	hosts := options.nodes.ListNodes(admin.RoleRack)
+func (options *vmOptions) listFabricVMs(command *cobra.Command, query operator.Query[[]api.VMStatus]) error {
+	hosts := options.nodes.ListNodes(api.RoleRack)
 	if options.client != nil {
 		hosts = options.nodes.ListRackProcesses(options.vm.Rack)
 	}
@@ -203,7 +203,7 @@ func (options *vmOptions) listFabricVMs(command *cobra.Command, query operator.Q
 	} else if err := operator.RequireAnyAnswer(answers); err != nil {
 		return err
 	}
-	list := []admin.VMStatus{}
+	list := []api.VMStatus{}
 	for _, answer := range answers {
 		list = append(list, answer.Result...)
 	}
@@ -227,18 +227,18 @@ func newWaitCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout+vmCallTimeout)
 			defer cancel()
-			vm, err := admin.WaitForVM.Call(ctx, options.client, admin.WaitRequest{VMName: options.vm.GetName(), TimeoutSeconds: timeout.Seconds()})
+			vm, err := api.WaitForVM.Call(ctx, options.client, api.WaitRequest{VMName: options.vm.GetName(), TimeoutSeconds: timeout.Seconds()})
 			if err == nil {
 				err = result.Write(command, vm, writeVMs(vm))
 			}
-			if err == nil && vm.State != node.VMDurable {
+			if err == nil && vm.State != api.VMDurable {
 				return result.NewNegative(fmt.Errorf("the VM is %s, not durable", vm.State))
 			}
 			return err
 		},
 	}
 	options.addFlags(command)
-	command.Flags().DurationVar(&timeout, "timeout", admin.DefaultWaitSeconds*time.Second, "how long to wait")
+	command.Flags().DurationVar(&timeout, "timeout", api.DefaultWaitSeconds*time.Second, "how long to wait")
 	requireFlags(command, "rack", "vni", "mac")
 	return command
 }

@@ -10,17 +10,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 // vmDestination holds the flags that name the rack to which a VM moves.
 type vmDestination struct {
 	rack       fabric.RackID
 	socketPath string
-	client     *admin.Client
+	client     *client.Client
 }
 
 func (destination *vmDestination) addFlags(command *cobra.Command, source *vmOptions) {
@@ -29,7 +28,7 @@ func (destination *vmDestination) addFlags(command *cobra.Command, source *vmOpt
 	requireFlags(command, "mac", "to-rack")
 	command.MarkFlagsMutuallyExclusive("to-admin", "inventory")
 	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
-		destination.client = admin.NewClient(cmp.Or(destination.socketPath, source.socketPath))
+		destination.client = client.NewUnix(cmp.Or(destination.socketPath, source.socketPath))
 		if err = source.openClient(command, arguments); err == nil && source.nodes != nil && command.Flags().Changed("to-rack") {
 			destination.client, err = source.findClient(destination.rack)
 		}
@@ -38,37 +37,37 @@ func (destination *vmDestination) addFlags(command *cobra.Command, source *vmOpt
 }
 
 // callUninterrupted ignores the end of ctx, such as by a signal: once a VM has left its rack, it must reach another or return.
-func callUninterrupted[Request, Response any](ctx context.Context, operation admin.Operation[Request, Response], client *admin.Client, request Request) (Response, error) {
+func callUninterrupted[Request, Response any](ctx context.Context, operation api.Operation[Request, Response], client *client.Client, request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), vmCallTimeout)
 	defer cancel()
 	return operation.Call(ctx, client, request)
 }
 
-func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.Client, name admin.VMName) (admin.VM, error) {
-	destinationName := admin.VMName{Rack: destination.rack, VNI: name.VNI, MAC: name.MAC}
+func (destination *vmDestination) migrateVM(ctx context.Context, source *client.Client, name api.VMName) (api.VM, error) {
+	destinationName := api.VMName{Rack: destination.rack, VNI: name.VNI, MAC: name.MAC}
 	previous, err := findVM(ctx, destination.client, destinationName)
 	if err != nil {
-		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
+		return api.VM{}, fmt.Errorf("the VM has not moved: %w", err)
 	}
-	request := admin.DepartureRequest{VMName: name, TargetRack: destination.rack}
-	targets, err := admin.ListProbeTargets.Call(ctx, source, name)
+	request := api.DepartureRequest{VMName: name, TargetRack: destination.rack}
+	targets, err := api.ListProbeTargets.Call(ctx, source, name)
 	if err != nil {
-		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
+		return api.VM{}, fmt.Errorf("the VM has not moved: %w", err)
 	}
-	offer, err := callUninterrupted(ctx, admin.BeginMigration, source, request)
+	offer, err := callUninterrupted(ctx, api.BeginMigration, source, request)
 	switch {
-	case admin.IsRefusal(err) || isDialError(err):
+	case client.IsRefusal(err) || isDialError(err):
 		return offer, err
 	case err != nil:
 		return offer, fmt.Errorf("the VM may have left rack %d, so repeat the command: %w", name.Rack, err)
 	}
 	offer.ProbeTargets = targets
-	vm, err := callUninterrupted(ctx, admin.AttachVM, destination.client, offer)
+	vm, err := callUninterrupted(ctx, api.AttachVM, destination.client, offer)
 	if err == nil {
 		if err := destination.activateRepeatedVM(ctx, &vm, previous); err != nil {
 			return vm, fmt.Errorf("rack %d did not activate the VM, so repeat the command: %w", destination.rack, err)
 		}
-		if _, err := callUninterrupted(ctx, admin.CommitMigration, source, request); err != nil {
+		if _, err := callUninterrupted(ctx, api.CommitMigration, source, request); err != nil {
 			return vm, fmt.Errorf("the VM is in rack %d, but rack %d did not confirm its departure, so repeat the command: %w", vm.Rack, name.Rack, err)
 		}
 		return vm, nil
@@ -76,8 +75,8 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 	if !canReturnToSource(&offer, err) {
 		return vm, fmt.Errorf("rack %d did not confirm the VM, so repeat the command: %w", destination.rack, err)
 	}
-	request.IsRefused = admin.IsRefusal(err) || isDialError(err)
-	if _, abortErr := callUninterrupted(ctx, admin.AbortMigration, source, request); abortErr != nil {
+	request.IsRefused = client.IsRefusal(err) || isDialError(err)
+	if _, abortErr := callUninterrupted(ctx, api.AbortMigration, source, request); abortErr != nil {
 		return vm, fmt.Errorf("rack %d did not confirm the VM, and it did not return to rack %d, so repeat the command: %w", destination.rack, name.Rack, errors.Join(err, abortErr))
 	}
 	if !request.IsRefused {
@@ -88,7 +87,7 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 
 // detachAbortedOffer follows the abort of offer, whose attach had no response. A destination that restarts after the
 // abort yields to the source. One that has restarted before it competes for the address, unless a device excludes that.
-func (destination *vmDestination) detachAbortedOffer(ctx context.Context, offer *admin.VM) error {
+func (destination *vmDestination) detachAbortedOffer(ctx context.Context, offer *api.VM) error {
 	if offer.TAP != "" || offer.Interface != "" {
 		return nil
 	}
@@ -96,7 +95,7 @@ func (destination *vmDestination) detachAbortedOffer(ctx context.Context, offer 
 	defer cancel()
 	restored, err := findVM(ctx, destination.client, offer.GetName())
 	if restored != nil && restored.State.IsActive() && restored.Sequence == offer.Sequence {
-		_, err = destination.client.DetachVM(ctx, admin.DetachRequest{VMName: offer.GetName(), IsMigration: true})
+		_, err = destination.client.DetachVM(ctx, api.DetachRequest{VMName: offer.GetName(), IsMigration: true})
 	}
 	if err != nil && !isDialError(err) {
 		return fmt.Errorf("if the VM is active in rack %d too, detach it there with --migration: %w", offer.Rack, err)
@@ -105,20 +104,20 @@ func (destination *vmDestination) detachAbortedOffer(ctx context.Context, offer 
 }
 
 // activateRepeatedVM follows the attach of vm, whose port at the destination was previous.
-func (destination *vmDestination) activateRepeatedVM(ctx context.Context, vm *admin.VM, previous *admin.VMStatus) (err error) {
-	if !vm.IsManaged && previous != nil && (previous.State == node.VMSuperseded || previous.State == node.VMInactive) {
+func (destination *vmDestination) activateRepeatedVM(ctx context.Context, vm *api.VM, previous *api.VMStatus) (err error) {
+	if !vm.IsManaged && previous != nil && (previous.State == api.VMSuperseded || previous.State == api.VMInactive) {
 		// Without a sequence number, the attach may have counted as a repetition.
-		_, err = callUninterrupted(ctx, admin.ActivateVM, destination.client, vm.GetName())
+		_, err = callUninterrupted(ctx, api.ActivateVM, destination.client, vm.GetName())
 	}
 	return err
 }
 
 // canReturnToSource reports whether the source may host offer again after its attach has failed with attachErr.
-func canReturnToSource(offer *admin.VM, attachErr error) bool {
+func canReturnToSource(offer *api.VM, attachErr error) bool {
 	// Without an answer, the destination may have the VM. A device cannot be open in both racks, and a destination
 	// that restarts yields to a higher sequence number. One that was only slow does not.
 	isExcluded := offer.TAP != "" || offer.Interface != "" || offer.IsManaged && !errors.Is(attachErr, context.DeadlineExceeded)
-	return admin.IsRefusal(attachErr) || isDialError(attachErr) || isExcluded
+	return client.IsRefusal(attachErr) || isDialError(attachErr) || isExcluded
 }
 
 // isDialError reports whether a call has failed before its request was sent.
@@ -128,8 +127,8 @@ func isDialError(err error) bool {
 }
 
 // findVM returns nil if the rack does not host the VM.
-func findVM(ctx context.Context, client *admin.Client, name admin.VMName) (*admin.VMStatus, error) {
-	list, err := admin.ListVMs.Call(ctx, client, admin.VMFilter(name))
+func findVM(ctx context.Context, client *client.Client, name api.VMName) (*api.VMStatus, error) {
+	list, err := api.ListVMs.Call(ctx, client, api.VMFilter(name))
 	// A zero in name selects more.
 	if err != nil || len(list) != 1 || list[0].GetName() != name {
 		return nil, err
@@ -138,7 +137,7 @@ func findVM(ctx context.Context, client *admin.Client, name admin.VMName) (*admi
 }
 
 // attachInactiveVM makes vm an inactive port of the destination. It changes none that is active.
-func (destination *vmDestination) attachInactiveVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
+func (destination *vmDestination) attachInactiveVM(ctx context.Context, vm api.VM) (api.VM, error) {
 	vm.Rack, vm.IsInactive = destination.rack, true
 	switch previous, err := findVM(ctx, destination.client, vm.GetName()); {
 	case err != nil:
@@ -146,9 +145,9 @@ func (destination *vmDestination) attachInactiveVM(ctx context.Context, vm admin
 	case previous == nil:
 	case previous.State.IsActive():
 		return vm, fmt.Errorf("the VM is already %s in rack %d", previous.State, vm.Rack)
-	case previous.State == node.VMSuperseded:
+	case previous.State == api.VMSuperseded:
 		// An attach could count as a repetition of the one that has made this port.
-		if _, err := destination.client.DetachVM(ctx, admin.DetachRequest{VMName: vm.GetName(), IsMigration: true}); err != nil {
+		if _, err := destination.client.DetachVM(ctx, api.DetachRequest{VMName: vm.GetName(), IsMigration: true}); err != nil {
 			return vm, err
 		}
 	}
@@ -158,7 +157,7 @@ func (destination *vmDestination) attachInactiveVM(ctx context.Context, vm admin
 func newMigrateCommand() *cobra.Command {
 	var options vmOptions
 	var destination vmDestination
-	command := options.newCommand("migrate", "Move a VM and its device to another rack", "migrated to", func(ctx context.Context) (admin.VM, error) {
+	command := options.newCommand("migrate", "Move a VM and its device to another rack", "migrated to", func(ctx context.Context) (api.VM, error) {
 		return destination.migrateVM(ctx, options.client, options.vm.GetName())
 	})
 	command.Long = `Move a running VM and its device to another rack. If that refuses, the VM stays in its rack. An interrupted
@@ -171,23 +170,23 @@ command can be repeated.`
 func newPrepareCommand() *cobra.Command {
 	var options vmOptions
 	var destination vmDestination
-	var device admin.VM
-	command := options.newCommand("prepare", "Attach the destination of a live migration, inactive", "prepared in", func(ctx context.Context) (admin.VM, error) {
+	var device api.VM
+	command := options.newCommand("prepare", "Attach the destination of a live migration, inactive", "prepared in", func(ctx context.Context) (api.VM, error) {
 		name := options.vm.GetName()
 		source, err := findVM(ctx, options.client, name)
 		switch {
 		case err != nil:
-			return admin.VM{}, err
+			return api.VM{}, err
 		case source == nil:
-			return admin.VM{}, fmt.Errorf("rack %d does not host the VM %v of VNI %d", name.Rack, name.MAC, name.VNI)
+			return api.VM{}, fmt.Errorf("rack %d does not host the VM %v of VNI %d", name.Rack, name.MAC, name.VNI)
 		case !source.State.IsActive():
-			return admin.VM{}, fmt.Errorf("the VM is %s in rack %d, expected one that runs there", source.State, name.Rack)
+			return api.VM{}, fmt.Errorf("the VM is %s in rack %d, expected one that runs there", source.State, name.Rack)
 		}
 		vm := source.VM
 		if vm.Sequence != 0 {
 			vm.Sequence++
 		}
-		if vm.ProbeTargets, err = admin.ListProbeTargets.Call(ctx, options.client, name); err != nil {
+		if vm.ProbeTargets, err = api.ListProbeTargets.Call(ctx, options.client, name); err != nil {
 			return vm, err
 		}
 		if device.TAP != "" || device.Interface != "" {
@@ -197,14 +196,14 @@ func newPrepareCommand() *cobra.Command {
 		if vm, err = destination.attachInactiveVM(ctx, vm); err != nil {
 			return vm, err
 		}
-		departing, err := admin.PrepareDeparture.Call(ctx, options.client, admin.DepartureRequest{VMName: name, TargetRack: vm.Rack})
+		departing, err := api.PrepareDeparture.Call(ctx, options.client, api.DepartureRequest{VMName: name, TargetRack: vm.Rack})
 		if err != nil {
 			return vm, fmt.Errorf("the inactive port is in rack %d, but rack %d does not know of it: %w", vm.Rack, name.Rack, err)
 		}
 		departingMACs, _ := departing.SplitMACs()
 		sourceMACs, _ := source.SplitMACs()
 		// The source refuses an update of its own only from now on.
-		if !portpolicy.Equal(&departing.Policy, &source.Policy) || !slices.Equal(departingMACs, sourceMACs) {
+		if !api.IsEqualPolicy(&departing.Policy, &source.Policy) || !slices.Equal(departingMACs, sourceMACs) {
 			return vm, fmt.Errorf("the VM was updated meanwhile, so its port in rack %d has the former settings: repeat the update, with --inventory or --to-admin", vm.Rack)
 		}
 		return vm, nil
@@ -219,8 +218,8 @@ sends RARP from that port, or until 'evpn vm activate'. The device's name and na
 
 func newPauseCommand() *cobra.Command {
 	var options vmOptions
-	command := options.newCommand("pause", "Queue a prepared VM's frames at its destination", "paused in", func(ctx context.Context) (admin.VM, error) {
-		return admin.PauseVM.Call(ctx, options.client, options.vm.GetName())
+	command := options.newCommand("pause", "Queue a prepared VM's frames at its destination", "paused in", func(ctx context.Context) (api.VM, error) {
+		return api.PauseVM.Call(ctx, options.client, options.vm.GetName())
 	})
 	command.Long = `Stop the delivery of unicast frames to the source of a prepared migration, just before its guest stops.
 They wait at the destination until its activation. After 5 s, or 'evpn vm activate' at the source, the source gets frames again.`
@@ -231,8 +230,8 @@ They wait at the destination until its activation. After 5 s, or 'evpn vm activa
 
 func newActivateCommand() *cobra.Command {
 	var options vmOptions
-	command := options.newCommand("activate", "Move a VM's address to its inactive port", "activated in", func(ctx context.Context) (admin.VM, error) {
-		return admin.ActivateVM.Call(ctx, options.client, options.vm.GetName())
+	command := options.newCommand("activate", "Move a VM's address to its inactive port", "activated in", func(ctx context.Context) (api.VM, error) {
+		return api.ActivateVM.Call(ctx, options.client, options.vm.GetName())
 	})
 	command.Example = "  evpn vm activate --admin rack.sock --rack 2 --vni 100 --mac 02:00:00:00:00:14"
 	requireFlags(command, "mac")

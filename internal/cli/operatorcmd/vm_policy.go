@@ -12,17 +12,16 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // portFlags holds the address lists of the flags that set what a port may send.
 type portFlags struct{ macs, ips []string }
 
-func (port *portFlags) addFlags(command *cobra.Command, vm *admin.VM) {
+func (port *portFlags) addFlags(command *cobra.Command, vm *api.VM) {
 	flags := command.Flags()
 	flags.StringSliceVar(&port.macs, "macs", nil, "further MAC `addresses` that the VM may send from")
 	flags.StringSliceVar(&port.ips, "ips", nil, "the only IPv4 and IPv6 `addresses` that the VM may use, besides its link-local one")
@@ -30,7 +29,7 @@ func (port *portFlags) addFlags(command *cobra.Command, vm *admin.VM) {
 	flags.BoolVar(&vm.AllowsRouterAdvertisements, "allow-router-advertisements", false, "let a VM with --ips send router advertisements and IPv6 redirects")
 }
 
-func (port *portFlags) parseInto(vm *admin.VM) error {
+func (port *portFlags) parseInto(vm *api.VM) error {
 	var macsErr, ipsErr error
 	vm.MACs, macsErr = parseAddresses[fabric.MAC]("--macs", port.macs)
 	vm.IPs, ipsErr = parseAddresses[fabric.IP]("--ips", port.ips)
@@ -55,12 +54,12 @@ func newUpdateCommand() *cobra.Command {
 	var port portFlags
 	var destinationPath string
 	var command *cobra.Command
-	command = options.newCommand("update", "Change the addresses that a running VM may use", "updated in", func(ctx context.Context) (admin.VM, error) {
+	command = options.newCommand("update", "Change the addresses that a running VM may use", "updated in", func(ctx context.Context) (api.VM, error) {
 		vm, flags := &options.vm, command.Flags()
 		if err := port.parseInto(vm); err != nil {
 			return *vm, err
 		}
-		return options.updateVM(ctx, destinationPath, admin.UpdateRequest{
+		return options.updateVM(ctx, destinationPath, api.UpdateRequest{
 			VMName: vm.GetName(), IPs: selectIfChanged(flags, "ips", &vm.IPs), MACs: selectIfChanged(flags, "macs", &vm.MACs),
 			AllowsDHCPServer:           selectIfChanged(flags, "allow-dhcp-server", &vm.AllowsDHCPServer),
 			AllowsRouterAdvertisements: selectIfChanged(flags, "allow-router-advertisements", &vm.AllowsRouterAdvertisements),
@@ -85,54 +84,54 @@ func selectIfChanged[Value any](flags *pflag.FlagSet, name string, value *Value)
 }
 
 // updateVM first updates the other ports at which the guest can arrive. If it misses the target of a prepared migration, the VM's rack refuses.
-func (options *vmOptions) updateVM(ctx context.Context, destinationPath string, request admin.UpdateRequest) (admin.VM, error) {
+func (options *vmOptions) updateVM(ctx context.Context, destinationPath string, request api.UpdateRequest) (api.VM, error) {
 	if current, err := findVM(ctx, options.client, request.VMName); err != nil {
-		return admin.VM{}, err
+		return api.VM{}, err
 	} else if current != nil && current.State.IsActive() {
 		ports, err := options.listPorts(ctx, destinationPath)
 		if err != nil {
-			return admin.VM{}, err
+			return api.VM{}, err
 		}
 		for _, port := range ports {
-			if port.State != node.VMInactive && port.State != node.VMSuperseded {
+			if port.State != api.VMInactive && port.State != api.VMSuperseded {
 				continue
 			}
 			other := request
 			other.Rack = port.Rack
-			if _, err := admin.UpdateVM.Call(ctx, port.client, other); err != nil {
-				return admin.VM{}, err
+			if _, err := api.UpdateVM.Call(ctx, port.client, other); err != nil {
+				return api.VM{}, err
 			}
 			request.UpdatedRacks = append(request.UpdatedRacks, port.Rack)
 		}
 	}
-	return admin.UpdateVM.Call(ctx, options.client, request)
+	return api.UpdateVM.Call(ctx, options.client, request)
 }
 
 // hostedVM is a VM with the client of its rack process.
 type hostedVM struct {
-	admin.VMStatus
-	client *admin.Client
+	api.VMStatus
+	client *client.Client
 }
 
 // listPorts returns the ports of options.vm in any rack. It omits the processes of an inventory that do not answer.
 func (options *vmOptions) listPorts(ctx context.Context, destinationPath string) (ports []hostedVM, _ error) {
-	query := admin.ListVMs.Bind(admin.VMFilter{VNI: options.vm.VNI, MAC: options.vm.MAC})
-	addPorts := func(client *admin.Client, list []admin.VMStatus) {
+	query := client.Bind(api.ListVMs, api.VMFilter{VNI: options.vm.VNI, MAC: options.vm.MAC})
+	addPorts := func(client *client.Client, list []api.VMStatus) {
 		for _, status := range list {
 			ports = append(ports, hostedVM{status, client})
 		}
 	}
 	if options.nodes != nil {
-		hosts := options.nodes.ListNodes(admin.RoleRack)
+		hosts := options.nodes.ListNodes(api.RoleRack)
 		answers, _ := operator.AskNodes(ctx, options.nodes, hosts, query)
 		for index, answer := range answers {
 			addPorts(hosts[index].Client, answer.Result)
 		}
 		return ports, nil
 	}
-	clients := []*admin.Client{options.client}
+	clients := []*client.Client{options.client}
 	if destinationPath != "" {
-		clients = append(clients, admin.NewClient(destinationPath))
+		clients = append(clients, client.NewUnix(destinationPath))
 	}
 	for _, client := range clients {
 		list, err := query(client, ctx)
@@ -144,7 +143,7 @@ func (options *vmOptions) listPorts(ctx context.Context, destinationPath string)
 	return ports, nil
 }
 
-func formatDrops(drops portpolicy.Drops) string {
+func formatDrops(drops api.PortDrops) string {
 	var counts []string
 	for _, reason := range slices.Sorted(maps.Keys(drops)) {
 		counts = append(counts, fmt.Sprintf("%s=%d", reason, drops[reason]))

@@ -3,7 +3,7 @@ package packet
 import (
 	"encoding/binary"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // ARPOperation is the opcode of an ARP (RFC 826) or RARP (RFC 903) packet.

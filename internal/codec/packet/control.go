@@ -3,7 +3,7 @@ package packet
 import (
 	"encoding/binary"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // An entry starts with flags(1) VNI(3) MAC(6) sequence(8). An announcement continues with IP(4),

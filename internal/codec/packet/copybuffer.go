@@ -3,7 +3,7 @@ package packet
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // CopyBuffer holds the most recent copies of each tenant segment, and releases each at most once. A tenant segment may

@@ -3,7 +3,7 @@ package packet
 import (
 	"encoding/binary"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The message format is that of RFC 2131 section 2, and the options are those of RFC 2132.

@@ -3,7 +3,7 @@ package packet
 import (
 	"encoding/binary"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // EtherType identifies the payload of an Ethernet frame.

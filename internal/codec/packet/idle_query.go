@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // MaxIdleInterval is the longest time between a switch's requests for one IdleQuery.

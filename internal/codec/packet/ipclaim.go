@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // ClaimKind is the way in which a frame maps an IP to a MAC.

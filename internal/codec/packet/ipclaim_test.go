@@ -4,7 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func TestDecodeIPClaim(t *testing.T) {
@@ -15,7 +16,7 @@ func TestDecodeIPClaim(t *testing.T) {
 	withOptions[EthernetHeaderSize+5] += 8
 	withOptions[EthernetHeaderSize+6] = protocolDestinationOptions
 	addTag := func(vlanID uint32) []byte {
-		return InsertVLANTags(AppendGratuitousARP(nil, mac, ipv4), VLANTags{uint32(etherTypeCustomerTag)<<16 | 0xa000 | vlanID})
+		return InsertVLANTags(AppendGratuitousARP(nil, mac, ipv4), api.VLANTags{uint32(etherTypeCustomerTag)<<16 | 0xa000 | vlanID})
 	}
 	for name, test := range map[string]struct {
 		frame []byte

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // appendIPv6Header leaves the payload length zero.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // lastSeenSize is epoch(4) seen(8) length(8) announcement(4).

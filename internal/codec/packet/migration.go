@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A frame for a VM that is about to migrate may arrive after its port has stopped. So the first node on its path

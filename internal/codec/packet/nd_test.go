@@ -10,7 +10,7 @@ import (
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 var firstIPv6, secondIPv6 fabric.IP = netip.MustParseAddr("fd00::1").As16(), netip.MustParseAddr("fd00::2").As16()

@@ -37,7 +37,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Kind is the type of a datagram.

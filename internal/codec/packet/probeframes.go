@@ -1,6 +1,6 @@
 package packet
 
-import "bilvane.example/evpn/internal/core/fabric"
+import "bilvane.example/evpn/api/fabric"
 
 // Linux draws an address with probeMACPrefix for 1 in 64 devices, and a Probe takes all of its other bits. So a probe and its
 // reply are recognized by that MAC together with the probe's own IP, which no host has (journal/reserved-macs.md).

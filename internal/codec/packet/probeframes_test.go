@@ -3,7 +3,7 @@ package packet
 import (
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func TestProbeDiffersFromVMWithTheSameMAC(t *testing.T) {

@@ -1,6 +1,6 @@
 package packet
 
-import "bilvane.example/evpn/internal/core/fabric"
+import "bilvane.example/evpn/api/fabric"
 
 // NewRenumbering returns the ack that the VM with key is to take sequence, that of an earlier VM whose rack has long expired.
 // It names no announced version, so a rack process of 0.3 ignores it, and acts on the rejection that follows.

@@ -3,7 +3,7 @@ package packet
 import (
 	"encoding/binary"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The other decoders accept only the frames that the fabric acts on. DecodeSender must find what any receiver could

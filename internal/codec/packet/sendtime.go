@@ -3,7 +3,7 @@ package packet
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // sendTimeShift gives SendTime a unit of 262 µs, and a period of 17 s.

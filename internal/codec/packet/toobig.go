@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const (

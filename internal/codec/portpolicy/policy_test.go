@@ -10,8 +10,9 @@ import (
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 
 var (
 	testMACs   = MACs{Own: ownMAC, Further: []fabric.MAC{furtherMAC}}
-	testPolicy = Policy{IPs: []fabric.IP{parseIP(ownIPv4), parseIP(ownIPv6)}}
+	testPolicy = api.Policy{IPs: []fabric.IP{parseIP(ownIPv4), parseIP(ownIPv6)}}
 )
 
 func parseIP(text string) fabric.IP { return netip.MustParseAddr(text).As16() }
@@ -83,7 +84,7 @@ func encodeND(messageType byte, target string, linkMACs ...fabric.MAC) []byte {
 type testCase struct {
 	name     string
 	payload  []byte
-	expected Reason
+	expected api.PortDropReason
 }
 
 func listIPv4Cases() []testCase {
@@ -93,15 +94,15 @@ func listIPv4Cases() []testCase {
 		{"ARP for a further MAC", encodeARP(0x806, 1, 2, furtherMAC, ownIPv4), Permitted},
 		{"ARP probe", encodeARP(0x806, 1, 1, ownMAC, "0.0.0.0"), Permitted},
 		{"RARP of a hypervisor", encodeARP(0x8035, 1, 3, ownMAC, "0.0.0.0"), Permitted},
-		{"ARP request from another IP", encodeARP(0x806, 1, 1, ownMAC, otherIPv4), NeighborClaim},
-		{"ARP reply from another IP", encodeARP(0x806, 1, 2, ownMAC, otherIPv4), NeighborClaim},
-		{"ARP with the hardware type of IEEE 802", encodeARP(0x806, 6, 2, ownMAC, otherIPv4), NeighborClaim},
-		{"RARP from another IP", encodeARP(0x8035, 1, 3, ownMAC, otherIPv4), NeighborClaim},
-		{"ARP for another MAC", encodeARP(0x806, 1, 2, otherMAC, ownIPv4), NeighborClaim},
-		{"truncated ARP", encodeARP(0x806, 1, 2, ownMAC, ownIPv4)[:20], Malformed},
+		{"ARP request from another IP", encodeARP(0x806, 1, 1, ownMAC, otherIPv4), api.DropNeighborClaim},
+		{"ARP reply from another IP", encodeARP(0x806, 1, 2, ownMAC, otherIPv4), api.DropNeighborClaim},
+		{"ARP with the hardware type of IEEE 802", encodeARP(0x806, 6, 2, ownMAC, otherIPv4), api.DropNeighborClaim},
+		{"RARP from another IP", encodeARP(0x8035, 1, 3, ownMAC, otherIPv4), api.DropNeighborClaim},
+		{"ARP for another MAC", encodeARP(0x806, 1, 2, otherMAC, ownIPv4), api.DropNeighborClaim},
+		{"truncated ARP", encodeARP(0x806, 1, 2, ownMAC, ownIPv4)[:20], api.DropMalformed},
 		{"later fragment that resembles DHCP", encodeIPv4(ownIPv4, udp, 1, 0, encodeUDP(67, 68)), Permitted},
-		{"later fragment from another IP", encodeIPv4(otherIPv4, udp, 1, 0, encodeUDP(1, 2)), SourceIP},
-		{"first fragment whose padding resembles ports", append(encodeIPv4(ownIPv4, udp, 0x2000, 0, nil), encodeUDP(1, 2)...), Malformed},
+		{"later fragment from another IP", encodeIPv4(otherIPv4, udp, 1, 0, encodeUDP(1, 2)), api.DropSourceIP},
+		{"first fragment whose padding resembles ports", append(encodeIPv4(ownIPv4, udp, 0x2000, 0, nil), encodeUDP(1, 2)...), api.DropMalformed},
 	}
 	for _, form := range []struct {
 		fragmentField uint16
@@ -113,15 +114,15 @@ func listIPv4Cases() []testCase {
 		cases = append(cases, []testCase{
 			{"UDP from the declared IP", encode(ownIPv4, udp, encodeUDP(1, 2)), Permitted},
 			{"TCP from port 67", encode(ownIPv4, tcp, encodeUDP(67, 68)), Permitted},
-			{"UDP from another IP", encode(otherIPv4, udp, encodeUDP(1, 2)), SourceIP},
-			{"UDP from 0.0.0.0", encode("0.0.0.0", udp, encodeUDP(68, 2)), SourceIP},
+			{"UDP from another IP", encode(otherIPv4, udp, encodeUDP(1, 2)), api.DropSourceIP},
+			{"UDP from 0.0.0.0", encode("0.0.0.0", udp, encodeUDP(68, 2)), api.DropSourceIP},
 			{"IGMP from 0.0.0.0", encode("0.0.0.0", igmp, encodeICMP(0x22, 8)), Permitted},
 			{"DHCP discovery", encode("0.0.0.0", udp, encodeUDP(68, 67)), Permitted},
-			{"DHCP renewal from another IP", encode(otherIPv4, udp, encodeUDP(68, 67)), SourceIP},
-			{"DHCP offer", encode(ownIPv4, udp, encodeUDP(67, 68)), DHCPServer},
-			{"DHCP offer from another port", encode(ownIPv4, udp, encodeUDP(1067, 68)), DHCPServer},
-			{"DHCP between a relay and a server", encode(ownIPv4, udp, encodeUDP(67, 67)), DHCPServer},
-			{"ICMP router advertisement", encode(ownIPv4, icmp, encodeICMP(9, 16)), RouterAdvertisement},
+			{"DHCP renewal from another IP", encode(otherIPv4, udp, encodeUDP(68, 67)), api.DropSourceIP},
+			{"DHCP offer", encode(ownIPv4, udp, encodeUDP(67, 68)), api.DropDHCPServer},
+			{"DHCP offer from another port", encode(ownIPv4, udp, encodeUDP(1067, 68)), api.DropDHCPServer},
+			{"DHCP between a relay and a server", encode(ownIPv4, udp, encodeUDP(67, 67)), api.DropDHCPServer},
+			{"ICMP router advertisement", encode(ownIPv4, icmp, encodeICMP(9, 16)), api.DropRouterAdvertisement},
 		}...)
 	}
 	return cases
@@ -129,14 +130,14 @@ func listIPv4Cases() []testCase {
 
 func listIPv6Cases() []testCase {
 	cases := []testCase{
-		{"fragmented neighbor advertisement", encodeIPv6(ownIPv6, encodeND(advertiseNeighbor, ownIPv6), fragment, icmpv6), Malformed},
-		{"fragmented router advertisement", encodeIPv6(ownLinkLocal, encodeICMP(advertiseRouter, 16), fragment, destinationOptions, icmpv6), Malformed},
-		{"first fragment without its transport header", encodeIPv6(ownLinkLocal, nil, fragment, destinationOptions, icmpv6), Malformed},
-		{"first fragment within an extension header", encodeIPv6(ownLinkLocal, encodeWords(icmpv6<<8|1, 0, 0, 0), fragment, destinationOptions), Malformed},
-		{"first fragment of DHCP", encodeIPv6(ownLinkLocal, encodeUDP(547, 546), fragment, udp), DHCPServer},
+		{"fragmented neighbor advertisement", encodeIPv6(ownIPv6, encodeND(advertiseNeighbor, ownIPv6), fragment, icmpv6), api.DropMalformed},
+		{"fragmented router advertisement", encodeIPv6(ownLinkLocal, encodeICMP(advertiseRouter, 16), fragment, destinationOptions, icmpv6), api.DropMalformed},
+		{"first fragment without its transport header", encodeIPv6(ownLinkLocal, nil, fragment, destinationOptions, icmpv6), api.DropMalformed},
+		{"first fragment within an extension header", encodeIPv6(ownLinkLocal, encodeWords(icmpv6<<8|1, 0, 0, 0), fragment, destinationOptions), api.DropMalformed},
+		{"first fragment of DHCP", encodeIPv6(ownLinkLocal, encodeUDP(547, 546), fragment, udp), api.DropDHCPServer},
 		{"first fragment of an echo request", encodeIPv6(ownIPv6, encodeICMP(128, 8), fragment, icmpv6), Permitted},
 		{"later fragment", encodeIPv6(ownIPv6, append(encodeWords(icmpv6<<8, 8, 0, 0), encodeICMP(advertiseRouter, 16)...), fragment), Permitted},
-		{"later fragment from another IP", encodeIPv6(otherIPv6, encodeWords(udp<<8, 8, 0, 0), fragment), SourceIP},
+		{"later fragment from another IP", encodeIPv6(otherIPv6, encodeWords(udp<<8, 8, 0, 0), fragment), api.DropSourceIP},
 	}
 	for _, chain := range [][]uint16{nil, {hopByHop}, {authentication}, {hopByHop, destinationOptions, routing}, slices.Repeat([]uint16{destinationOptions}, 100)} {
 		encode := func(source string, protocol uint16, transport []byte) []byte {
@@ -145,26 +146,26 @@ func listIPv6Cases() []testCase {
 		cases = append(cases, []testCase{
 			{"UDP from the declared IP", encode(ownIPv6, udp, encodeUDP(1, 2)), Permitted},
 			{"UDP from a further MAC's link-local IP", encode(furtherLinkLocal, udp, encodeUDP(1, 2)), Permitted},
-			{"UDP from another link-local IP", encode(otherLinkLocal, udp, encodeUDP(1, 2)), SourceIP},
-			{"UDP from another IP", encode(otherIPv6, udp, encodeUDP(1, 2)), SourceIP},
-			{"UDP from ::", encode("::", udp, encodeUDP(68, 67)), SourceIP},
-			{"UDP from a mapped IPv4 address", encode("::ffff:"+ownIPv4, udp, encodeUDP(1, 2)), Malformed},
+			{"UDP from another link-local IP", encode(otherLinkLocal, udp, encodeUDP(1, 2)), api.DropSourceIP},
+			{"UDP from another IP", encode(otherIPv6, udp, encodeUDP(1, 2)), api.DropSourceIP},
+			{"UDP from ::", encode("::", udp, encodeUDP(68, 67)), api.DropSourceIP},
+			{"UDP from a mapped IPv4 address", encode("::ffff:"+ownIPv4, udp, encodeUDP(1, 2)), api.DropMalformed},
 			{"DHCP solicitation", encode(ownLinkLocal, udp, encodeUDP(546, 547)), Permitted},
-			{"DHCP reply", encode(ownLinkLocal, udp, encodeUDP(547, 546)), DHCPServer},
-			{"DHCP reply from another port", encode(ownLinkLocal, udp, encodeUDP(1547, 546)), DHCPServer},
+			{"DHCP reply", encode(ownLinkLocal, udp, encodeUDP(547, 546)), api.DropDHCPServer},
+			{"DHCP reply from another port", encode(ownLinkLocal, udp, encodeUDP(1547, 546)), api.DropDHCPServer},
 			{"MLD from ::", encode("::", icmpv6, encodeICMP(mldReport, 8)), Permitted},
 			{"DAD", encode("::", icmpv6, encodeND(solicitNeighbor, ownIPv6)), Permitted},
 			{"router solicitation from ::", encode("::", icmpv6, encodeICMP(solicitRouter, 8)), Permitted},
 			{"solicitation", encode(ownIPv6, icmpv6, encodeND(solicitNeighbor, otherIPv6, ownMAC)), Permitted},
-			{"solicitation from another IP", encode(otherIPv6, icmpv6, encodeND(solicitNeighbor, ownIPv6, ownMAC)), NeighborClaim},
-			{"solicitation from another MAC", encode(ownIPv6, icmpv6, encodeND(solicitNeighbor, otherIPv6, otherMAC)), NeighborClaim},
+			{"solicitation from another IP", encode(otherIPv6, icmpv6, encodeND(solicitNeighbor, ownIPv6, ownMAC)), api.DropNeighborClaim},
+			{"solicitation from another MAC", encode(ownIPv6, icmpv6, encodeND(solicitNeighbor, otherIPv6, otherMAC)), api.DropNeighborClaim},
 			{"advertisement", encode(ownLinkLocal, icmpv6, encodeND(advertiseNeighbor, ownIPv6, ownMAC)), Permitted},
-			{"advertisement of another IP", encode(ownIPv6, icmpv6, encodeND(advertiseNeighbor, otherIPv6, ownMAC)), NeighborClaim},
-			{"advertisement of another MAC", encode(ownIPv6, icmpv6, encodeND(advertiseNeighbor, ownIPv6, otherMAC)), NeighborClaim},
-			{"advertisement of two MACs", encode(ownIPv6, icmpv6, encodeND(advertiseNeighbor, ownIPv6, otherMAC, ownMAC)), Malformed},
-			{"option of length zero", encode(ownIPv6, icmpv6, append(encodeND(advertiseNeighbor, ownIPv6), make([]byte, 8)...)), Malformed},
-			{"router advertisement", encode(ownLinkLocal, icmpv6, encodeICMP(advertiseRouter, 16)), RouterAdvertisement},
-			{"redirect", encode(ownLinkLocal, icmpv6, encodeICMP(redirect, 40)), RouterAdvertisement},
+			{"advertisement of another IP", encode(ownIPv6, icmpv6, encodeND(advertiseNeighbor, otherIPv6, ownMAC)), api.DropNeighborClaim},
+			{"advertisement of another MAC", encode(ownIPv6, icmpv6, encodeND(advertiseNeighbor, ownIPv6, otherMAC)), api.DropNeighborClaim},
+			{"advertisement of two MACs", encode(ownIPv6, icmpv6, encodeND(advertiseNeighbor, ownIPv6, otherMAC, ownMAC)), api.DropMalformed},
+			{"option of length zero", encode(ownIPv6, icmpv6, append(encodeND(advertiseNeighbor, ownIPv6), make([]byte, 8)...)), api.DropMalformed},
+			{"router advertisement", encode(ownLinkLocal, icmpv6, encodeICMP(advertiseRouter, 16)), api.DropRouterAdvertisement},
+			{"redirect", encode(ownLinkLocal, icmpv6, encodeICMP(redirect, 40)), api.DropRouterAdvertisement},
 		}...)
 	}
 	return cases
@@ -188,29 +189,29 @@ func TestCheckFindsEachReasonInEachEncapsulation(t *testing.T) {
 	server.AllowsDHCPServer, router.AllowsRouterAdvertisements = true, true
 	for _, test := range listCases() {
 		frame := encodeFrame(ownMAC, test.payload)
-		for allowed, policy := range map[Reason]Policy{Permitted: testPolicy, DHCPServer: server, RouterAdvertisement: router} {
+		for allowed, policy := range map[api.PortDropReason]api.Policy{Permitted: testPolicy, api.DropDHCPServer: server, api.DropRouterAdvertisement: router} {
 			expected := test.expected
 			if expected == allowed {
 				expected = Permitted
 			}
-			if reason := policy.Check(frame, testMACs); reason != expected {
+			if reason := Check(&policy, frame, testMACs); reason != expected {
 				t.Errorf("%s with %+v: the reason is %q, expected %q", test.name, policy, reason, expected)
 			}
 		}
-		if reason := new(Policy).Check(frame, testMACs); reason != Permitted {
+		if reason := Check(new(api.Policy), frame, testMACs); reason != Permitted {
 			t.Errorf("%s without a declaration: the reason is %q, expected none", test.name, reason)
 		}
-		if reason := testPolicy.Check(encodeFrame(otherMAC, test.payload), testMACs); reason != SourceMAC {
-			t.Errorf("%s from another MAC: the reason is %q, expected %q", test.name, reason, SourceMAC)
+		if reason := Check(&testPolicy, encodeFrame(otherMAC, test.payload), testMACs); reason != api.DropSourceMAC {
+			t.Errorf("%s from another MAC: the reason is %q, expected %q", test.name, reason, api.DropSourceMAC)
 		}
 	}
 }
 
 func TestAllowedServerNeedsDeclaredSource(t *testing.T) {
-	policy := Policy{IPs: testPolicy.IPs, AllowsDHCPServer: true, AllowsRouterAdvertisements: true}
+	policy := api.Policy{IPs: testPolicy.IPs, AllowsDHCPServer: true, AllowsRouterAdvertisements: true}
 	for _, payload := range [][]byte{encodeIPv4(otherIPv4, udp, 0, 0, encodeUDP(67, 68)), encodeIPv6(otherLinkLocal, encodeICMP(advertiseRouter, 16), icmpv6)} {
-		if reason := policy.Check(encodeFrame(ownMAC, payload), testMACs); reason != SourceIP {
-			t.Errorf("%x: the reason is %q, expected %q", payload, reason, SourceIP)
+		if reason := Check(&policy, encodeFrame(ownMAC, payload), testMACs); reason != api.DropSourceIP {
+			t.Errorf("%x: the reason is %q, expected %q", payload, reason, api.DropSourceIP)
 		}
 	}
 }
@@ -221,10 +222,10 @@ func TestValidateNamesTheInvalidValue(t *testing.T) {
 		t.Error(err)
 	}
 	for expected, ips := range map[string][]fabric.IP{
-		"ips has 257 addresses": slices.Repeat([]fabric.IP{ip}, MaxIPs+1), "ips has 0.0.0.0": {ip, parseIP("0.0.0.0")}, "ips has ff02::1": {ip, parseIP("ff02::1")},
+		"ips has 257 addresses": slices.Repeat([]fabric.IP{ip}, api.MaxIPs+1), "ips has 0.0.0.0": {ip, parseIP("0.0.0.0")}, "ips has ff02::1": {ip, parseIP("ff02::1")},
 		"ip is 10.0.0.1, expected one of ips": {parseIP(otherIPv4)},
 	} {
-		if err := (&Policy{IPs: ips}).Validate(ip.ToIPv4()); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := (&api.Policy{IPs: ips}).Validate(ip.ToIPv4()); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error is %v, expected %q", err, expected)
 		}
 	}
@@ -232,10 +233,10 @@ func TestValidateNamesTheInvalidValue(t *testing.T) {
 
 func TestEqualIgnoresOnlyOrderAndRepetitions(t *testing.T) {
 	first, second := testPolicy.IPs[0], testPolicy.IPs[1]
-	for index, other := range []Policy{
+	for index, other := range []api.Policy{
 		{IPs: []fabric.IP{second, first, second}}, {IPs: []fabric.IP{first}}, {}, {IPs: testPolicy.IPs, AllowsDHCPServer: true}, {IPs: testPolicy.IPs, AllowsRouterAdvertisements: true},
 	} {
-		if expected := index == 0; Equal(&testPolicy, &other) != expected || Equal(&other, &testPolicy) != expected {
+		if expected := index == 0; api.IsEqualPolicy(&testPolicy, &other) != expected || api.IsEqualPolicy(&other, &testPolicy) != expected {
 			t.Errorf("Equal is not %t for %+v", expected, other)
 		}
 	}
@@ -306,7 +307,7 @@ func FuzzCheck(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		frame := encodeFrame(ownMAC, payload)
-		if len(frame) < packet.EthernetHeaderSize || testPolicy.Check(frame, testMACs) != Permitted {
+		if len(frame) < packet.EthernetHeaderSize || Check(&testPolicy, frame, testMACs) != Permitted {
 			return
 		}
 		if violation := findViolation(frame); violation != "" {
@@ -315,7 +316,7 @@ func FuzzCheck(f *testing.F) {
 		// The switches learn from this.
 		claim := packet.DecodeIPClaim(frame)
 		isMapping := claim.Kind != packet.NoClaim && claim.Kind != packet.ClaimByDetection
-		if isMapping && (!testPolicy.permitsIP(claim.IP, testMACs) || !testMACs.Contains(claim.MAC)) {
+		if isMapping && (!permitsIP(&testPolicy, claim.IP, testMACs) || !testMACs.Contains(claim.MAC)) {
 			t.Errorf("the policy permits %x, which claims %v for %v", frame, claim.IP, claim.MAC)
 		}
 	})

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const (

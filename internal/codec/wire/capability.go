@@ -3,8 +3,8 @@ package wire
 import (
 	"encoding/binary"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // CapabilityCode is the code of the fabric capability, from the experimental range (RFC 8810).

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // TypeFabric is the BGP message type of every Message that is not an UPDATE.

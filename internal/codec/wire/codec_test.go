@@ -10,8 +10,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 var testEncoder = NewEncoder(65000, 0x0a000001)

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A long list of addresses or attachments is a FABRIC message of packed rows, which takes a third to

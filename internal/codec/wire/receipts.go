@@ -1,6 +1,6 @@
 package wire
 
-import "bilvane.example/evpn/internal/core/fabric"
+import "bilvane.example/evpn/api/fabric"
 
 // Numbering precedes Count changed addresses that the sending reflector has from its own switches. It numbers
 // them from First, alike for every reflector.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Incarnation identifies one life of a replica's table. It is never zero.

@@ -3,7 +3,7 @@ package wire
 import (
 	"encoding/binary"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Gaps precedes the Progress whose VerifiedAt it qualifies. A reflector sends it whenever it has changed.

@@ -3,7 +3,7 @@ package node
 import (
 	"fmt"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The roles that a certificate can name.

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"log/slog"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/tuning"
 )
 

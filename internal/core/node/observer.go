@@ -1,6 +1,6 @@
 package node
 
-import "bilvane.example/evpn/internal/core/fabric"
+import "bilvane.example/evpn/api/fabric"
 
 // Observer receives a node's forwarding-table changes and packet decisions, synchronously and
 // before their effects leave the node. A lab records them; they never influence the protocol.

@@ -8,9 +8,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/link/bfd"

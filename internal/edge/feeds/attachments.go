@@ -1,8 +1,8 @@
 package feeds
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // receiveAttachments takes the switch's own records last, because their successors depend on those of the siblings.

@@ -3,8 +3,8 @@ package feeds
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func (f *feed) describeState() string {
@@ -22,9 +22,9 @@ func (f *feed) describeState() string {
 }
 
 // DescribePeers describes the configured reflectors.
-func (s *Set) DescribePeers(now fabric.Instant) (peers []node.PeerInfo) {
+func (s *Set) DescribePeers(now fabric.Instant) (peers []api.PeerInfo) {
 	for _, f := range s.list {
-		info := node.PeerInfo{RouterID: f.RouterID, Address: f.Address, Role: "reflector", State: f.describeState(), IsActive: f.isActive}
+		info := api.PeerInfo{RouterID: f.RouterID, Address: f.Address, Role: "reflector", State: f.describeState(), IsActive: f.isActive}
 		if f.isUsable() {
 			f.connection.Describe(now, &info)
 		}
@@ -34,29 +34,29 @@ func (s *Set) DescribePeers(now fabric.Instant) (peers []node.PeerInfo) {
 }
 
 // AddServiceReasons adds why no reflector serves the switch.
-func (s *Set) AddServiceReasons(reasons *node.Reasons) {
+func (s *Set) AddServiceReasons(reasons *api.Reasons) {
 	isCatchingUp := !s.HasTable && slices.ContainsFunc(s.list, func(f *feed) bool { return f.isUsable() })
-	reasons.AddIf(isCatchingUp, node.Reason{Kind: node.ReasonCatchingUp})
+	reasons.AddIf(isCatchingUp, api.Reason{Kind: api.ReasonCatchingUp})
 	for _, f := range s.list {
-		reasons.AddIf(isCatchingUp && !f.isUsable() && !f.replica.IsSkipped(), node.Reason{Kind: node.ReasonSourceAwaited, Peer: f.RouterID})
+		reasons.AddIf(isCatchingUp && !f.isUsable() && !f.replica.IsSkipped(), api.Reason{Kind: api.ReasonSourceAwaited, Peer: f.RouterID})
 	}
-	reasons.AddIf(!s.IsServing && !isCatchingUp, node.Reason{Kind: node.ReasonNoReflector})
+	reasons.AddIf(!s.IsServing && !isCatchingUp, api.Reason{Kind: api.ReasonNoReflector})
 }
 
 // AddSessionReasons adds the sessions that are not synchronized.
-func (s *Set) AddSessionReasons(reasons *node.Reasons) {
+func (s *Set) AddSessionReasons(reasons *api.Reasons) {
 	for _, f := range s.list {
 		reasons.AddSession(f.RouterID, f.describeState())
 	}
 }
 
 // AddRouteReasons adds the routes that await an acknowledgement.
-func (s *Set) AddRouteReasons(reasons *node.Reasons) {
+func (s *Set) AddRouteReasons(reasons *api.Reasons) {
 	routeCount := len(s.advertiser.open)
 	for _, sent := range s.advertiser.batches {
 		routeCount += len(sent.routes)
 	}
-	reasons.AddIf(len(s.advertiser.open)+len(s.advertiser.batches) > 0, node.Reason{Kind: node.ReasonRoutesUnacknowledged, Count: routeCount})
+	reasons.AddIf(len(s.advertiser.open)+len(s.advertiser.batches) > 0, api.Reason{Kind: api.ReasonRoutesUnacknowledged, Count: routeCount})
 }
 
 // CountMalformed returns the malformed messages of the open sessions.

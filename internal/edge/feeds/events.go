@@ -3,7 +3,7 @@ package feeds
 import (
 	"errors"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/bfd"
 )

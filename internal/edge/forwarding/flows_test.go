@@ -3,7 +3,7 @@ package forwarding
 import (
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const firstMAC fabric.MAC = 0x0200_0000_0001

@@ -3,8 +3,9 @@ package forwarding
 import (
 	"slices"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/links"
 )
@@ -47,12 +48,12 @@ func (f *Forwarder) ReceiveMigration(now fabric.Instant, l *links.Link, p *packe
 }
 
 // ListDepartures returns the migrations that their source racks have announced.
-func (f *Forwarder) ListDepartures(now fabric.Instant) (departures []node.Departure) {
+func (f *Forwarder) ListDepartures(now fabric.Instant) (departures []api.Departure) {
 	for key, entries := range f.migrations.byKey {
 		for _, entry := range entries {
 			if entry.rack != entry.target {
 				age := packet.MigrationLifetime - entry.expiresAt.Sub(now)
-				departures = append(departures, node.Departure{Key: key, Rack: entry.rack, TargetRack: entry.target, AgeSeconds: age.Seconds()})
+				departures = append(departures, api.Departure{Key: key, Rack: entry.rack, TargetRack: entry.target, AgeSeconds: age.Seconds()})
 			}
 		}
 	}

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/links"
 )
 
@@ -20,16 +20,16 @@ type frozenAddress struct {
 }
 
 // ListDuplicates returns the addresses that are duplicate or frozen, in ascending order.
-func (learner *Learner) ListDuplicates() (duplicates []node.Duplicate) {
+func (learner *Learner) ListDuplicates() (duplicates []api.Duplicate) {
 	for key, c := range learner.conflicts {
 		if _, isFrozen := learner.frozen[key]; c.isDuplicate() && !isFrozen {
-			duplicates = append(duplicates, node.Duplicate{Key: key.Key, Rack: key.rack, OtherRack: c.otherRack, ReclaimCount: c.count})
+			duplicates = append(duplicates, api.Duplicate{Key: key.Key, Rack: key.rack, OtherRack: c.otherRack, ReclaimCount: c.count})
 		}
 	}
 	for key, frozen := range learner.frozen {
-		duplicates = append(duplicates, node.Duplicate{Key: key.Key, Rack: key.rack, OtherRack: frozen.keptRack, IsFrozen: true})
+		duplicates = append(duplicates, api.Duplicate{Key: key.Key, Rack: key.rack, OtherRack: frozen.keptRack, IsFrozen: true})
 	}
-	slices.SortFunc(duplicates, func(left, right node.Duplicate) int {
+	slices.SortFunc(duplicates, func(left, right api.Duplicate) int {
 		return cmp.Or(left.Compare(right.Key), cmp.Compare(left.Rack, right.Rack))
 	})
 	return duplicates

@@ -3,8 +3,8 @@ package learning
 import (
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // maxNoticeDelay caps the backoff of a notice, within the 5 s in which the fabric converges after a fault.

@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const (

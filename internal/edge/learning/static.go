@@ -1,8 +1,8 @@
 package learning
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A rack gets the broadcasts of each tenant segment in which it has a live address. For a static

@@ -4,7 +4,7 @@ import (
 	"container/heap"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/feeds"
 	"bilvane.example/evpn/internal/edge/links"

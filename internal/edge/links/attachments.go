@@ -1,7 +1,7 @@
 package links
 
 import (
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/link/bfd"
 )
 

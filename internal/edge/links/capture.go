@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 
 // capture buffers the frames of one link for one reader.
 type capture struct {
-	node.Capture
+	api.Capture
 	readerID  uint64
 	vni       fabric.VNI
 	expiresAt fabric.Instant
@@ -27,12 +27,12 @@ type capture struct {
 
 // ReadCapture starts or renews the capture of readerID on the link to rack, and returns the frames
 // since the previous call. A vni of zero captures every tenant segment.
-func (s *Set) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack fabric.RackID, vni fabric.VNI) (node.Capture, error) {
+func (s *Set) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack fabric.RackID, vni fabric.VNI) (api.Capture, error) {
 	l, err := s.Get(rack)
 	if err != nil {
-		return node.Capture{}, err
+		return api.Capture{}, err
 	}
-	frames := node.Capture{IsFirstRead: true}
+	frames := api.Capture{IsFirstRead: true}
 	if previous := l.capture; previous != nil && previous.readerID == readerID {
 		frames = previous.Capture
 	} else if previous != nil && readClock() < previous.expiresAt {
@@ -64,6 +64,6 @@ func (s *Set) appendCapture(l *Link, vni fabric.VNI, frame []byte) {
 	case len(c.Frames) == maxCapturedFrames:
 		c.DropCount++
 	default:
-		c.Frames = append(c.Frames, node.CapturedFrame{At: s.Clock.Read(now), VNI: vni, Data: slices.Clone(frame)})
+		c.Frames = append(c.Frames, api.CapturedFrame{At: s.Clock.Read(now), VNI: vni, Data: slices.Clone(frame)})
 	}
 }

@@ -3,7 +3,7 @@ package links
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Each attachment record goes to every session of the fabric. So a link whose state falls twice within

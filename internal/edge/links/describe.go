@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"fmt"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // DescribeSessions describes the BFD session of each rack link.
-func (s *Set) DescribeSessions() (sessions []node.BFDSessionInfo) {
+func (s *Set) DescribeSessions() (sessions []api.BFDSessionInfo) {
 	for _, l := range s.list {
-		sessions = append(sessions, node.BFDSessionInfo{
+		sessions = append(sessions, api.BFDSessionInfo{
 			Peer: fmt.Sprint("rack ", l.Rack), Address: l.Address, State: l.bfd.GetState().String(),
 			Attachment: l.attachment.State.String(), IsDrained: s.IsLinkDrained(l),
 		})
@@ -20,18 +20,18 @@ func (s *Set) DescribeSessions() (sessions []node.BFDSessionInfo) {
 }
 
 // GetReason is empty if l is advertised as up, or is standby only because the whole switch is.
-func (s *Set) GetReason(l *Link) node.ReasonKind {
+func (s *Set) GetReason(l *Link) api.ReasonKind {
 	switch state := l.attachment.State; {
 	case state == fabric.LinkDown:
-		return node.ReasonLinkDown
+		return api.ReasonLinkDown
 	case l.isDrained:
-		return node.ReasonLinkDrained
+		return api.ReasonLinkDrained
 	case l.delay.isLate:
-		return node.ReasonLinkSlow
+		return api.ReasonLinkSlow
 	case l.isUnsent:
-		return node.ReasonLinkDamped
+		return api.ReasonLinkDamped
 	case state == fabric.LinkStandby && !s.isStandby():
-		return node.ReasonLinkStandby
+		return api.ReasonLinkStandby
 	}
 	return ""
 }

@@ -1,8 +1,6 @@
 package links
 
-import (
-	"bilvane.example/evpn/internal/core/fabric"
-)
+import "bilvane.example/evpn/api/fabric"
 
 // SetDrained starts or ends planned maintenance. A drained switch forwards what still reaches it,
 // while racks and other switches prefer any other attachment.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func TestFloodLeaseCountsFromTheRequestAndStartsAfterTheGuardInterval(t *testing.T) {

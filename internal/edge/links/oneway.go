@@ -3,7 +3,7 @@ package links
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // maxUnheardCount BFD packets take about 1 s at the default interval. No supported delay keeps a rack from hearing a switch

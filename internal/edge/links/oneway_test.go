@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func TestOnlyUninterruptedReportsOfAPromptLinkCount(t *testing.T) {

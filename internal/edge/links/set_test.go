@@ -3,8 +3,8 @@ package links
 import (
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // hasTimeRegressed reports whether only the held version is from the future. Fabric time goes back if

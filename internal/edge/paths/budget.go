@@ -3,7 +3,7 @@ package paths
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A switch can lack a path to hundreds of racks at once, and a round of requests for one costs up to 13. Rounds beyond

@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 )
 
@@ -16,9 +17,9 @@ func (rack *Rack) formatESI() string {
 	return rack.ID.ESI().String()
 }
 
-func (rack *Rack) describeMembers() (members []node.MemberInfo) {
+func (rack *Rack) describeMembers() (members []api.MemberInfo) {
 	for _, m := range rack.members {
-		members = append(members, node.MemberInfo{
+		members = append(members, api.MemberInfo{
 			Switch: m.remote.ID, State: m.state.String(), Sequence: m.sequence, IsReachable: m.remote.IsReachable(), IsNextHop: m.isNextHop,
 			IsThirdParty: m.remote.Endpoint.IsThirdParty(),
 		})
@@ -27,13 +28,13 @@ func (rack *Rack) describeMembers() (members []node.MemberInfo) {
 }
 
 // DescribeRacks describes the racks in selected, or else every rack, in ascending order.
-func (s *Selector) DescribeRacks(selected ...fabric.RackID) (racks []node.EthernetSegmentInfo) {
+func (s *Selector) DescribeRacks(selected ...fabric.RackID) (racks []api.EthernetSegmentInfo) {
 	for _, id := range node.SelectRacks(s.topology.racks.ListKeys(), selected) {
 		rack := s.topology.racks.Get(id)
 		if len(rack.members) == 0 {
 			continue
 		}
-		racks = append(racks, node.EthernetSegmentInfo{
+		racks = append(racks, api.EthernetSegmentInfo{
 			Rack: id, ESI: rack.formatESI(), IsLocal: rack.Link != nil, Members: rack.describeMembers(), Settings: s.links.DescribeSettings(rack.Link),
 		})
 	}
@@ -70,8 +71,8 @@ func (s *Selector) HasOtherLinkUp(id fabric.RackID) bool {
 func (r rank) String() string { return [...]string{"down", "unreachable", "standby", "up"}[r] }
 
 // ExplainElection returns the designated forwarder of vni on rack id, with the inputs of its election.
-func (s *Selector) ExplainElection(id fabric.RackID, vni fabric.VNI) node.Election {
-	election := node.Election{VNI: vni, Reason: "no attachment is usable"}
+func (s *Selector) ExplainElection(id fabric.RackID, vni fabric.VNI) api.Election {
+	election := api.Election{VNI: vni, Reason: "no attachment is usable"}
 	rack := s.topology.racks.Get(id)
 	if rack == nil {
 		return election
@@ -79,7 +80,7 @@ func (s *Selector) ExplainElection(id fabric.RackID, vni fabric.VNI) node.Electi
 	var rankCounts [rankUp + 1]int
 	for _, m := range rack.members {
 		rankCounts[m.getRank()]++
-		election.Candidates = append(election.Candidates, node.Candidate{
+		election.Candidates = append(election.Candidates, api.Candidate{
 			Switch: m.id, Rank: m.getRank().String(), Weight: fabric.ComputeElectionDigest(vni, id.ESI()).ComputeWeight(m.id),
 		})
 	}
@@ -94,7 +95,7 @@ func (s *Selector) ExplainElection(id fabric.RackID, vni fabric.VNI) node.Electi
 }
 
 // DescribeLocation adds the rack's attachments, and the designated forwarder of vni, to the record in info.
-func (s *Selector) DescribeLocation(vni fabric.VNI, info *node.AddressInfo) {
+func (s *Selector) DescribeLocation(vni fabric.VNI, info *api.AddressInfo) {
 	if rack := s.topology.racks.Get(info.Rack); rack != nil {
 		info.ESI, info.Members = rack.formatESI(), rack.describeMembers()
 		if forwarder := rack.Elect(vni, 0); forwarder != nil && !rack.IsThirdParty() {
@@ -104,9 +105,9 @@ func (s *Selector) DescribeLocation(vni fabric.VNI, info *node.AddressInfo) {
 }
 
 // AppendReturnReasons adds a reason for each withdrawn switch that is heard again, and does not count yet.
-func (s *Selector) AppendReturnReasons(reasons node.Reasons) node.Reasons {
+func (s *Selector) AppendReturnReasons(reasons api.Reasons) api.Reasons {
 	for _, held := range s.topology.returns {
-		reasons = append(reasons, node.Reason{Kind: node.ReasonSwitchReturning, Peer: held.remote.ID})
+		reasons = append(reasons, api.Reason{Kind: api.ReasonSwitchReturning, Peer: held.remote.ID})
 	}
 	return reasons
 }

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // listLinks returns what decides the expiry of rack. own, unless it is nil, replaces the member with its switch.

@@ -3,8 +3,8 @@
 package paths
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/links"
 )

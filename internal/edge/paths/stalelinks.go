@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // LinkID names the link between a rack and a switch.

@@ -3,7 +3,7 @@ package paths
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // IsThirdParty reports whether rack is behind third-party switches.

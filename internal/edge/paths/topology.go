@@ -1,7 +1,7 @@
 package paths
 
 import (
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/replication/table"
 )

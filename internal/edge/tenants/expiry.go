@@ -1,6 +1,6 @@
 package tenants
 
-import "bilvane.example/evpn/internal/core/fabric"
+import "bilvane.example/evpn/api/fabric"
 
 // expiredCount caches the number of a tenant segment's live records in expired racks.
 type expiredCount struct {

@@ -1,8 +1,6 @@
 package tenants
 
-import (
-	"bilvane.example/evpn/internal/core/fabric"
-)
+import "bilvane.example/evpn/api/fabric"
 
 // ipv4Owner is an entry of the index of Address.IP: the MAC that took the IP last, and sharedFlag.
 type ipv4Owner fabric.MAC

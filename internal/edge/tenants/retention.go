@@ -3,7 +3,7 @@ package tenants
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A collection scans the table, and every switch hears of a new watermark at the same time. So each waits a

@@ -1,6 +1,6 @@
 package gateway
 
-import "bilvane.example/evpn/internal/core/fabric"
+import "bilvane.example/evpn/api/fabric"
 
 // Two live addresses can have the same Address.IP without a binding, and their records do not tell which guest has it.
 // A speaker would choose by MAC Mobility, which is unrelated. So neither is exported with that IP, and requests for it are flooded.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A switch that no reflector hears is dead, or only cut off. If a rack has no other working link, the gateway sends path requests

@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // getBlock returns the number in the RD of the per-ES route that has the route target of vni. One

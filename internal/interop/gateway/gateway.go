@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/interop/rib"
 	"bilvane.example/evpn/internal/replication/table"
 )

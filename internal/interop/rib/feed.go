@@ -3,8 +3,8 @@ package rib
 import (
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // staleTimeout bounds the wait for the End-of-RIB of a source that has reconnected (RFC 8538 section 4.1).

@@ -9,8 +9,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 type externalPath struct{ neighborAS, med, localPreference uint32 }

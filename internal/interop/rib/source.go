@@ -1,9 +1,9 @@
 package rib
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/codec/bgp/malformed"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 type sourceID uint32

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"hash/maphash"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 type (

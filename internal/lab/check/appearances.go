@@ -3,7 +3,7 @@ package check
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // This file decides whether a reflector has accepted a route that a cut-off switch sent.

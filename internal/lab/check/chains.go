@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // This file decides whether the chains of sessions to a source were broken for long enough that a recovery may skip it.

@@ -3,7 +3,7 @@ package check
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
 )

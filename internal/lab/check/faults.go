@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/history"
 )
 

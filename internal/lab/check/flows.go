@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // flow is a probe flow. Its interval runs from its first packet to its last.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
 )

@@ -3,7 +3,7 @@ package check
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // interval includes start and excludes end.

@@ -3,7 +3,7 @@ package check
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // isolation is an interval in which a running switch was certainly cut off from all reflectors.

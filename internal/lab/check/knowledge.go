@@ -3,7 +3,7 @@ package check
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A rack can match several location epochs of a VM. After a restart, the location from an old disk can therefore

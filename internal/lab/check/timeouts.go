@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // This file decides when an address may be removed.

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
@@ -102,7 +102,7 @@ func (directory *Directory) GetSocketPath(id topology.NodeID) string {
 
 // NewClient returns an admin client of node id.
 func (directory *Directory) NewClient(id topology.NodeID) NodeClient {
-	return NodeClient{admin.NewClient(directory.GetSocketPath(id))}
+	return NodeClient{client.NewUnix(directory.GetSocketPath(id))}
 }
 
 // GetNodePath returns the file of node id that has extension.

@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/lab/workload"
 )
@@ -42,27 +43,27 @@ type SnapshotRequest struct {
 
 // The operations that exist only in nodes that a lab started.
 const (
-	WriteCheckpoint admin.Operation[admin.Empty, admin.Empty]         = "/v1/lab/checkpoint"
-	StartAnnouncing admin.Operation[admin.Empty, admin.Empty]         = "/v1/lab/start-announcing"
-	StartLoad       admin.Operation[LoadRequest, admin.Empty]         = "/v1/lab/start-load"
-	SnapshotStore   admin.Operation[SnapshotRequest, admin.Empty]     = "/v1/lab/snapshot"
-	MoveVM          admin.Operation[Placement, admin.Empty]           = "/v1/lab/move"
-	Ping            admin.Operation[EchoRequest, workload.PingResult] = "/v1/lab/ping"
+	WriteCheckpoint api.Operation[api.Empty, api.Empty]             = "/v1/lab/checkpoint"
+	StartAnnouncing api.Operation[api.Empty, api.Empty]             = "/v1/lab/start-announcing"
+	StartLoad       api.Operation[LoadRequest, api.Empty]           = "/v1/lab/start-load"
+	SnapshotStore   api.Operation[SnapshotRequest, api.Empty]       = "/v1/lab/snapshot"
+	MoveVM          api.Operation[Placement, api.Empty]             = "/v1/lab/move"
+	Ping            api.Operation[EchoRequest, workload.PingResult] = "/v1/lab/ping"
 )
 
 // NodeClient calls a node that a lab started.
-type NodeClient struct{ *admin.Client }
+type NodeClient struct{ *client.Client }
 
 // WriteCheckpoint makes a lab node write a checkpoint of its tables to its history, and log every
 // later change.
 func (client NodeClient) WriteCheckpoint(ctx context.Context) error {
-	_, err := WriteCheckpoint.Call(ctx, client.Client, admin.Empty{})
+	_, err := WriteCheckpoint.Call(ctx, client.Client, api.Empty{})
 	return err
 }
 
 // StartAnnouncing makes a lab's rack process announce its initial VMs.
 func (client NodeClient) StartAnnouncing(ctx context.Context) error {
-	_, err := StartAnnouncing.Call(ctx, client.Client, admin.Empty{})
+	_, err := StartAnnouncing.Call(ctx, client.Client, api.Empty{})
 	return err
 }
 
@@ -88,7 +89,7 @@ func (client NodeClient) Ping(ctx context.Context, source, destination topology.
 
 // GetCPUProfile profiles a lab node for duration, in whole seconds, and returns the pprof file.
 func (client NodeClient) GetCPUProfile(ctx context.Context, duration time.Duration) ([]byte, error) {
-	return client.Post(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(duration/time.Second, 1)), admin.Empty{})
+	return client.Post(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(duration/time.Second, 1)), api.Empty{})
 }
 
 // SnapshotStore makes a lab's reflector copy its store to directory, which must not exist.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"unsafe"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // ignoredFields holds the product's fields that affect no later output under the hosts' parameters: counters,

@@ -3,8 +3,8 @@ package explore
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // largeVNI stands for the rest of a large table. It has no record, and only its reflector's host knows of it.

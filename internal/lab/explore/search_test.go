@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // digraph is a Model whose step is the next state. A negative state is a violation.

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The files in a lab's directory. A publisher replaces faultsFile atomically, then raises the counters

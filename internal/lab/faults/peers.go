@@ -3,7 +3,7 @@ package faults
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const peerCacheBits = 7

@@ -3,7 +3,7 @@ package history
 import (
 	"encoding/binary"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The payload of a test packet is the last PayloadSize bytes of its frame, so that a Recorder

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Log is the log of one process incarnation.

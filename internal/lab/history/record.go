@@ -2,9 +2,7 @@
 // incarnation writes one binary log, and the lab adds one Run.
 package history
 
-import (
-	"bilvane.example/evpn/internal/core/fabric"
-)
+import "bilvane.example/evpn/api/fabric"
 
 // Role is the kind of process that wrote a log.
 type Role uint8

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // RunFileName is the file of a Run in a history directory.

@@ -9,8 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/daemon"
 	"bilvane.example/evpn/internal/lab/control"
@@ -33,8 +34,8 @@ func Join(self daemon.Node, environment *node.Environment) (daemon.Lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	role := map[admin.Role]history.Role{
-		admin.RoleSwitch: history.RoleSwitch, admin.RoleReflector: history.RoleReflector, admin.RoleRack: history.RoleRack,
+	role := map[api.Role]history.Role{
+		api.RoleSwitch: history.RoleSwitch, api.RoleReflector: history.RoleReflector, api.RoleRack: history.RoleRack,
 	}[self.Role]
 	if role == history.RoleRack {
 		// A rack process has no router ID, and its history needs only a unique number.
@@ -80,22 +81,22 @@ func (m *member) WrapMachine(machine node.Machine, inputs daemon.LocalInputs) no
 const checkpointSegmentCount = 1 << 14
 
 func (m *member) ServeTables(tables node.TableReader) {
-	control.WriteCheckpoint.Handle(m.self.Admin, func(context.Context, admin.Empty) (_ admin.Empty, err error) {
+	admin.Handle(m.self.Admin, control.WriteCheckpoint, func(context.Context, api.Empty) (_ api.Empty, err error) {
 		var nextVNI fabric.VNI
 		writePart := func(now fabric.Instant) (fabric.VNI, error) {
 			return m.recorder.WriteCheckpointPart(now, tables, nextVNI, checkpointSegmentCount), nil
 		}
 		for {
 			if nextVNI, err = daemon.CallOnLoop(m.self, writePart); err != nil || nextVNI == 0 {
-				return admin.Empty{}, err
+				return api.Empty{}, err
 			}
 		}
 	})
 }
 
 func (m *member) ServeSnapshots(writeSnapshot func(directory string) error) {
-	control.SnapshotStore.Handle(m.self.Admin, func(_ context.Context, request control.SnapshotRequest) (admin.Empty, error) {
-		return admin.Empty{}, writeSnapshot(request.Directory)
+	admin.Handle(m.self.Admin, control.SnapshotStore, func(_ context.Context, request control.SnapshotRequest) (api.Empty, error) {
+		return api.Empty{}, writeSnapshot(request.Directory)
 	})
 }
 

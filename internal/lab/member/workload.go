@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/daemon"
 	"bilvane.example/evpn/internal/lab/control"
@@ -32,7 +33,7 @@ func (m *member) NewRackMachine(settings config.RackHost, environment node.Envir
 }
 
 func (m *member) handleWorkload(load *workload.Workload) {
-	daemon.HandleCommand(m.self, control.StartAnnouncing, func(now fabric.Instant, _ admin.Empty) error {
+	daemon.HandleCommand(m.self, control.StartAnnouncing, func(now fabric.Instant, _ api.Empty) error {
 		load.AnnounceAll(now)
 		return nil
 	})
@@ -47,7 +48,7 @@ func (m *member) handleWorkload(load *workload.Workload) {
 	daemon.HandleCommand(m.self, control.MoveVM, func(now fabric.Instant, request control.Placement) error {
 		return load.MoveVM(now, request.VM, request.Rack)
 	})
-	control.Ping.Handle(m.self.Admin, func(ctx context.Context, request control.EchoRequest) (workload.PingResult, error) {
+	admin.Handle(m.self.Admin, control.Ping, func(ctx context.Context, request control.EchoRequest) (workload.PingResult, error) {
 		return m.runPing(ctx, load, request)
 	})
 }

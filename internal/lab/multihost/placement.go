@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/rendezvous"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const protocolMagic = 0x45_56_52_01

@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const (

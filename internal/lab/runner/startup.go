@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/topology"
@@ -35,7 +35,7 @@ func getCallLimit() int { return max(1, runtime.NumCPU()/4) }
 type stage struct {
 	description string
 	nodes       []topology.NodeID
-	isReady     func(topology.NodeID, *admin.Status) bool
+	isReady     func(topology.NodeID, *api.Status) bool
 	// retry, if set, is called after each reannounceDelay without progress.
 	retry func(context.Context) error
 }
@@ -49,13 +49,13 @@ func (instance *lab) converge(ctx context.Context) error {
 	for _, nodes := range [][]topology.NodeID{reflectors, switches, hosts} {
 		err := instance.forEachNode(ctx, nodes, machine.ForkThreadCount, func(_ context.Context, id topology.NodeID) error { return instance.startNode(id) })
 		if err == nil {
-			err = instance.waitForStage(ctx, stage{description: "nodes answer", nodes: nodes, isReady: func(topology.NodeID, *admin.Status) bool { return true }})
+			err = instance.waitForStage(ctx, stage{description: "nodes answer", nodes: nodes, isReady: func(topology.NodeID, *api.Status) bool { return true }})
 		}
 		if err != nil {
 			return err
 		}
 	}
-	isSettled := func(_ topology.NodeID, status *admin.Status) bool { return status.IsSettled }
+	isSettled := func(_ topology.NodeID, status *api.Status) bool { return status.IsSettled }
 	if err := instance.waitForStage(ctx, stage{description: "nodes have their sessions and links up", nodes: instance.listLocalIDs(layout.Nodes), isReady: isSettled}); err != nil {
 		return err
 	}
@@ -66,15 +66,15 @@ func (instance *lab) converge(ctx context.Context) error {
 	if err := announce(ctx); err != nil {
 		return err
 	}
-	hasAddresses := func(id topology.NodeID, status *admin.Status) bool {
+	hasAddresses := func(id topology.NodeID, status *api.Status) bool {
 		return status.AddressCount == instance.members[id].addressCount
 	}
-	isComplete := func(id topology.NodeID, status *admin.Status) bool {
+	isComplete := func(id topology.NodeID, status *api.Status) bool {
 		return status.IsSettled && hasAddresses(id, status)
 	}
 	// One reflector's table shows the progress of the announcing. It is ready once it stops changing.
 	lastCount := -1
-	isAnnounced := func(id topology.NodeID, status *admin.Status) bool {
+	isAnnounced := func(id topology.NodeID, status *api.Status) bool {
 		if !slices.Contains(reflectors, id) {
 			return status.IsSettled
 		}
@@ -98,7 +98,7 @@ func (instance *lab) converge(ctx context.Context) error {
 // waitForStage polls each node of current until it has been ready once, and then waits for the other hosts.
 func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 	pending := slices.Clone(current.nodes)
-	statuses, failures := make([]admin.Status, len(instance.members)), make([]error, len(instance.members))
+	statuses, failures := make([]api.Status, len(instance.members)), make([]error, len(instance.members))
 	progressAt, retriedAt, printedAt := time.Now(), time.Now(), time.Now()
 	timeout := stallTimeout
 	if instance.share != nil {
@@ -162,9 +162,9 @@ func (instance *lab) callNodes(ctx context.Context, nodes []topology.NodeID, cal
 }
 
 // countPendingVMs returns the VMs that a rack process has yet to announce, and zero for other nodes.
-func countPendingVMs(status *admin.Status) int {
+func countPendingVMs(status *api.Status) int {
 	var detail rack.Status
-	if status.Role != admin.RoleRack || json.Unmarshal(status.Detail, &detail) != nil {
+	if status.Role != api.RoleRack || json.Unmarshal(status.Detail, &detail) != nil {
 		return 0
 	}
 	return detail.PendingCount

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const (

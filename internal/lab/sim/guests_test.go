@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/rack"

@@ -7,10 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/agent/agenttest"
 	"bilvane.example/evpn/internal/agent/vmstore"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 )
 

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -72,7 +72,7 @@ func (m *lifecycleModel) checkDurablePorts(vm *modelVM) {
 			return record.Location() == port.rack
 		}
 		switch {
-		case m.findHost(port.rack) == nil || slices.ContainsFunc(m.layout.Reflectors, hasAddress) || m.getStatus(port).State != node.VMDurable:
+		case m.findHost(port.rack) == nil || slices.ContainsFunc(m.layout.Reflectors, hasAddress) || m.getStatus(port).State != api.VMDurable:
 			port.disagreesSince = 0
 		case port.disagreesSince == 0 || m.lossCount > 0:
 			port.disagreesSince = m.now
@@ -91,7 +91,7 @@ func (m *lifecycleModel) checkRestoredPorts(machine *modelMachine) {
 				continue
 			}
 			status, err := m.findHost(id).GetVM(id, getKey(vm.VM))
-			if port := vm.ports[id]; (port == nil) != (err != nil) || port != nil && port.hasFailed != (status.State == node.VMFailed) {
+			if port := vm.ports[id]; (port == nil) != (err != nil) || port != nil && port.hasFailed != (status.State == api.VMFailed) {
 				m.tb.Fatalf("%v: rack %d has restored %+v with error %v, expected %+v\n%s", getKey(vm.VM), id, status, err, port, strings.Join(m.events, "\n"))
 			}
 		}
@@ -110,8 +110,8 @@ func (m *lifecycleModel) checkConvergence(vm *modelVM) {
 	for _, port := range m.listPorts(vm) {
 		state := m.getStatus(port).State
 		// An unmanaged port that has no address is not told where the guest has gone.
-		isActive := state == node.VMDurable || state == node.VMPending && vm.IsManaged
-		if port == vm.current && state != node.VMDurable || port != vm.current && isActive {
+		isActive := state == api.VMDurable || state == api.VMPending && vm.IsManaged
+		if port == vm.current && state != api.VMDurable || port != vm.current && isActive {
 			m.failModel(vm, "the port in rack %d is %s, and the guest runs in rack %d", port.rack, state, expected)
 		}
 	}

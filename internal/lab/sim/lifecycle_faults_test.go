@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent/agenttest"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/topology"
 )

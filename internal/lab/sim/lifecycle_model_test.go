@@ -10,13 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/agent/agenttest"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/rack"
 )
@@ -72,8 +71,8 @@ type modelPort struct {
 	disagreesSince fabric.Instant
 }
 
-func (port *modelPort) getName() admin.VMName {
-	return admin.VMName{Rack: port.rack, VNI: port.vm.VNI, MAC: port.vm.MAC}
+func (port *modelPort) getName() api.VMName {
+	return api.VMName{Rack: port.rack, VNI: port.vm.VNI, MAC: port.vm.MAC}
 }
 
 // isUsable is false once the port is detached or its device has failed.
@@ -174,7 +173,7 @@ func (m *lifecycleModel) attachPort(vm *modelVM, id fabric.RackID, isInactive bo
 		return
 	}
 	machine, port := m.getMachine(id), &modelPort{vm: vm, rack: id}
-	request := admin.VM{Rack: id, VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged, IsInactive: isInactive, TAP: fmt.Sprint(port.getName())}
+	request := api.VM{Rack: id, VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged, IsInactive: isInactive, TAP: fmt.Sprint(port.getName())}
 	if port.device = machine.devices.CreateDevice(request.TAP, port.receiveFrame); vm.IsManaged {
 		vm.sequence++
 		request.Sequence = vm.sequence
@@ -195,7 +194,7 @@ func (m *lifecycleModel) attachPort(vm *modelVM, id fabric.RackID, isInactive bo
 func (m *lifecycleModel) detachPort(port *modelPort, isMigration bool) (hasSucceeded bool) {
 	vm := port.vm
 	m.recordEvent("%v: detach the %s port in rack %d, migration %t", getKey(vm.VM), m.getStatus(port).State, port.rack, isMigration)
-	return callAgent(m, port, (*agent.Agent).DetachVM, admin.DetachRequest{VMName: port.getName(), IsMigration: isMigration}, func() {
+	return callAgent(m, port, (*agent.Agent).DetachVM, api.DetachRequest{VMName: port.getName(), IsMigration: isMigration}, func() {
 		if _, err := m.findHost(port.rack).GetVM(port.rack, getKey(vm.VM)); err == nil || vm.ports[port.rack] != port {
 			return
 		}
@@ -269,7 +268,7 @@ func (m *lifecycleModel) makeRandomCall() {
 		port.hasFailed = true
 		port.device.Delete()
 	case vm.prepared != nil:
-	case isAbandoned && call < 8 && m.getStatus(port).State == node.VMSuperseded && m.isAcknowledged(vm):
+	case isAbandoned && call < 8 && m.getStatus(port).State == api.VMSuperseded && m.isAcknowledged(vm):
 		m.activatePort(port)
 	case port != nil && port == vm.current && call < 2:
 		m.deleteVM(vm)
@@ -289,7 +288,7 @@ func (m *lifecycleModel) makeRandomCall() {
 // isAcknowledged reports whether the orchestrator has seen the VM's last location epoch durable. A superseded port has no
 // number from the orchestrator, so its activation can outrank only a location epoch that the fabric knows.
 func (m *lifecycleModel) isAcknowledged(vm *modelVM) bool {
-	return vm.current != nil && vm.current.isUsable() && m.findHost(vm.current.rack) != nil && m.getStatus(vm.current).State == node.VMDurable
+	return vm.current != nil && vm.current.isUsable() && m.findHost(vm.current.rack) != nil && m.getStatus(vm.current).State == api.VMDurable
 }
 
 func (m *lifecycleModel) deleteVM(vm *modelVM) {

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/testtier"
 	"bilvane.example/evpn/internal/edge"
@@ -59,7 +60,7 @@ func (s *script) checkDeadlines(addLoad func(), racks [2]fabric.RackID, switches
 			s.waitUnderLoad(addLoad, timeout, "each switch has the link's state", func() bool {
 				return !slices.ContainsFunc(switches, func(target topology.Node) bool {
 					members := s.members[target.ID].table.(*edge.Switch).GetEthernetSegments(to)[0].Members
-					return slices.ContainsFunc(members, func(m node.MemberInfo) bool { return m.Switch == failed && m.IsNextHop }) != expected
+					return slices.ContainsFunc(members, func(m api.MemberInfo) bool { return m.Switch == failed && m.IsNextHop }) != expected
 				})
 			})
 		}

@@ -3,7 +3,7 @@ package sim
 import (
 	"log/slog"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/lab/faults"

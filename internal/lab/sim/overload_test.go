@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/testtier"
 	"bilvane.example/evpn/internal/lab/faults"

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 )
 

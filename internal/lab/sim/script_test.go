@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
@@ -166,7 +166,7 @@ func (s *script) getReflectorStatus(target topology.Node) reflector.Status {
 
 func (s *script) getRecord(target topology.Node, vm config.VM) (fabric.Address, bool) {
 	info, isKnown := s.members[target.ID].table.(interface {
-		GetAddress(fabric.Key) (node.AddressInfo, bool)
+		GetAddress(fabric.Key) (api.AddressInfo, bool)
 	}).GetAddress(getKey(vm))
 	return info.Address, isKnown
 }

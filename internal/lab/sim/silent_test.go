@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The old owner is server 0 or 2, which is managed. Its IPs are in its address record and in bindings.

@@ -9,7 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/lab/check"
 	"bilvane.example/evpn/internal/lab/faults"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"syscall"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/reflector"

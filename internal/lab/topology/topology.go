@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/scenario"
 )
 

@@ -3,8 +3,8 @@ package workload
 import (
 	"errors"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/rack"
 )
@@ -18,7 +18,7 @@ func (workload *Workload) prepareMove(now fabric.Instant, event plan.Event, sequ
 		return err
 	}
 	workload.preparedRacks[event.VM] = event.To
-	return errors.Join(err, workload.AddVM(now, event.To, rack.Arrival{VM: workload.describeVM(event.VM), IsMigration: true, Sequence: sequence, State: node.VMInactive}))
+	return errors.Join(err, workload.AddVM(now, event.To, rack.Arrival{VM: workload.describeVM(event.VM), IsMigration: true, Sequence: sequence, State: api.VMInactive}))
 }
 
 func (workload *Workload) pauseSource(now fabric.Instant, event plan.Event) error {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/topology"

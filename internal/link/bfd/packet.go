@@ -10,7 +10,7 @@ import (
 	"errors"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // State is a session state, with its wire value.

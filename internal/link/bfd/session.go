@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // DetectMultiplier is the number of transmit intervals after which the peer declares a failure.

@@ -8,8 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // View is the result of the last Update. Its lists are sorted, and replaced rather than modified.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func TestUpdate(t *testing.T) {

@@ -3,8 +3,8 @@ package linkstate
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // sessionState is what one reflector's record says about another reflector.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func TestErrorsAndLogLinesAreLimitedPerSender(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"math"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/replication/recovery"
 )

@@ -3,7 +3,7 @@ package peering
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/replication/recovery"

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/link/bfd"
 )

@@ -5,9 +5,10 @@ package peering
 import (
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/bfd"
 	"bilvane.example/evpn/internal/link/clock"
@@ -265,7 +266,7 @@ func (p *Peering) SendSignal(kind wire.SignalKind) { p.Send(&wire.Signal{Kind: k
 func (p *Peering) GetBacklog() int { return p.network.GetBacklog(p.Connection) }
 
 // Describe fills in the fields of info that belong to the connection.
-func (p *Peering) Describe(now fabric.Instant, info *node.PeerInfo) {
+func (p *Peering) Describe(now fabric.Instant, info *api.PeerInfo) {
 	counters := p.Counters()
 	info.RouterID, info.Address, info.BFD = p.Peer().RouterID, p.Endpoint, p.bfd.GetState().String()
 	info.UptimeSeconds, info.BacklogBytes = now.Sub(p.EstablishedAt).Seconds(), p.GetBacklog()

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/link/session"
 )
 

@@ -1,8 +1,8 @@
 package peering
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/link/bfd"
 )

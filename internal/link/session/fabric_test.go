@@ -3,9 +3,9 @@ package session
 import (
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 func TestOpenOfAnotherFabricIsRefused(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/codec/bgp/malformed"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // Receive processes the next bytes of the connection. Whole messages are parsed in place. If the

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // stampPeriod is the number of values of a packet.Stamp other than zero.

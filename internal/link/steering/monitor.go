@@ -9,7 +9,7 @@ import (
 	"math/bits"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/tuning"
 )
 

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // Inventory describes a whole fabric. docs/deployment.md defines its keys.

@@ -7,6 +7,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/config"
 )
 
@@ -18,7 +19,7 @@ type nodeLimits struct {
 
 // KeepLimits returns a copy of source that renders each node with its own limits, because an inventory
 // has no key for them. changes holds, by name, how a node's settings differ from those in source. If no limit differs, it returns source.
-func (source *Inventory) KeepLimits(changes map[string][]config.Change) (*Inventory, error) {
+func (source *Inventory) KeepLimits(changes map[string][]api.ConfigChange) (*Inventory, error) {
 	kept := *source
 	kept.limits = map[string]nodeLimits{}
 	for name, list := range changes {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 )
 
@@ -13,7 +13,7 @@ import (
 type Member struct {
 	Name string
 	// Role is also the subcommand that runs the process.
-	Role   admin.Role
+	Role   api.Role
 	Listen fabric.Endpoint
 	// RouterID is zero for a rack process. Its Site is that of its first switch.
 	RouterID fabric.RouterID
@@ -31,13 +31,13 @@ func (member Member) GetAdminEndpoint() fabric.Endpoint {
 
 // GetIdentity returns the subject of the member's certificate.
 func (member Member) GetIdentity() node.Identity {
-	if member.Role == admin.RoleRack {
+	if member.Role == api.RoleRack {
 		return node.NewRackIdentity(member.Listen)
 	}
 	return node.Identity{Role: string(member.Role), RouterID: member.RouterID}
 }
 
-func (entry router) buildMember(role admin.Role, keyPath string) Member {
+func (entry router) buildMember(role api.Role, keyPath string) Member {
 	return Member{Name: entry.Name, Role: role, Listen: entry.Listen, RouterID: entry.RouterID, Site: entry.Site, keyPath: keyPath}
 }
 
@@ -45,13 +45,13 @@ func (entry router) buildMember(role admin.Role, keyPath string) Member {
 func (source *Inventory) ListMembers() []Member {
 	var reflectors, switches, hosts []Member
 	for index, entry := range source.Reflectors {
-		reflectors = append(reflectors, entry.Router.buildMember(admin.RoleReflector, fmt.Sprintf("reflectors[%d]", index)))
+		reflectors = append(reflectors, entry.Router.buildMember(api.RoleReflector, fmt.Sprintf("reflectors[%d]", index)))
 	}
 	for index, entry := range source.Switches {
-		switches = append(switches, entry.Router.buildMember(admin.RoleSwitch, fmt.Sprintf("switches[%d]", index)))
+		switches = append(switches, entry.Router.buildMember(api.RoleSwitch, fmt.Sprintf("switches[%d]", index)))
 	}
 	for index, entry := range source.RackProcesses {
-		host := Member{Name: entry.Name, Role: admin.RoleRack, Listen: entry.Listen, keyPath: fmt.Sprintf("rack_processes[%d]", index)}
+		host := Member{Name: entry.Name, Role: api.RoleRack, Listen: entry.Listen, keyPath: fmt.Sprintf("rack_processes[%d]", index)}
 		for rackIndex, current := range entry.Racks {
 			host.Racks = append(host.Racks, current.ID)
 			for linkIndex, name := range current.Switches {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/sys/pki"
 )
@@ -159,7 +159,7 @@ func (source *Inventory) validateNodes(nodes []memberConfig) error {
 			rootKey := path[:strings.IndexAny(path+".", ".[")]
 			switch {
 			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "tombstone_retention", "recovery_timeout", "underlay_mtu", "allow", "tcp_md5", "filters", "gateway"}, rootKey):
-			case path == "listen" || path == "router_id" || current.Role == admin.RoleRack:
+			case path == "listen" || path == "router_id" || current.Role == api.RoleRack:
 				path = current.keyPath + "." + path
 			case scanErr == nil && strings.HasPrefix(linkKey, "segments"):
 				path = current.rackPaths[link] + "." + linkKey

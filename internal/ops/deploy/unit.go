@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 )
 
 // systemd creates a node's subdirectory of these.
@@ -44,7 +44,7 @@ WantedBy=multi-user.target
 
 func (source *Inventory) renderUnit(member Member) []byte {
 	capabilities := "CAP_NET_BIND_SERVICE"
-	if member.Role == admin.RoleRack {
+	if member.Role == api.RoleRack {
 		// setns needs CAP_SYS_ADMIN, and a TAP device of another owner CAP_NET_ADMIN.
 		capabilities += " CAP_NET_ADMIN CAP_SYS_ADMIN"
 	}
@@ -65,7 +65,7 @@ func (source *Inventory) listDirectorySettings(member Member) (lines []string) {
 			writable = append(writable, directory.path)
 		}
 	}
-	if member.Role == admin.RoleRack {
+	if member.Role == api.RoleRack {
 		// It holds a location file of the VM store, and the VM files of an earlier release.
 		lines = append(lines, "RuntimeDirectoryPreserve=yes")
 	}

@@ -11,10 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/ops/deploy"
 )
 
@@ -29,25 +28,25 @@ type Apply struct {
 	// RetiredRacks may be removed although they have addresses.
 	RetiredRacks []fabric.RackID
 	// ReportStep is called after each change of a node, never concurrently.
-	ReportStep func(name string, phase admin.InstallPhase)
+	ReportStep func(name string, phase api.InstallPhase)
 }
 
 // Difference is how a node differs from its inventory.
 type Difference struct {
 	Node string `json:"node"`
 	// Changes is empty if only the node's file differs.
-	Changes   []config.Change `json:"changes"`
-	IsApplied bool            `json:"applied"`
+	Changes   []api.ConfigChange `json:"changes"`
+	IsApplied bool               `json:"applied"`
 
 	target *Node
 	file   deploy.ConfigFile
-	// additionContent, unless empty, replaces the content of file in admin.PhaseAdd.
+	// additionContent, unless empty, replaces the content of file in api.PhaseAdd.
 	additionContent string
 }
 
 // NeedsRestart reports whether a change takes effect only at the node's next start.
 func (difference *Difference) NeedsRestart() bool {
-	return slices.ContainsFunc(difference.Changes, func(change config.Change) bool { return change.NeedsRestart })
+	return slices.ContainsFunc(difference.Changes, func(change api.ConfigChange) bool { return change.NeedsRestart })
 }
 
 // Rollout is the plan of an Apply.
@@ -63,8 +62,8 @@ type Rollout struct {
 	inventory *deploy.Inventory
 	files     map[string]deploy.ConfigFile
 	isChecked bool
-	// limitChanges holds admin.ConfigResult.FileLimitChanges by name, or Changes for a node that reports none.
-	limitChanges map[string][]config.Change
+	// limitChanges holds api.ConfigResult.FileLimitChanges by name, or Changes for a node that reports none.
+	limitChanges map[string][]api.ConfigChange
 	// links holds those of the nodes that differ, before any change.
 	links []linkReport
 	// oldRacks is the result of listOldRacks.
@@ -72,7 +71,7 @@ type Rollout struct {
 	// changedRacks is the result of listChangedRacks.
 	changedRacks []fabric.RackID
 	// segments holds the attachments before the first removal.
-	segments    []node.EthernetSegmentInfo
+	segments    []api.EthernetSegmentInfo
 	reportMutex sync.Mutex
 }
 
@@ -98,10 +97,10 @@ func (rollout *Rollout) compareNodes(ctx context.Context, inventory *deploy.Inve
 	}
 	targets, skipped := rollout.survey.splitNodes(rollout.nodes.Nodes)
 	rollout.inventory, rollout.files, rollout.Differences, rollout.Skipped = inventory, files, []*Difference{}, append([]Skip{}, skipped...)
-	answers, err := askEach(ctx, rollout.nodes.withTimeout(rollout.SettleTimeout), targets, func(index int) Query[admin.ConfigResult] {
-		return admin.InstallConfig.Bind(admin.InstallRequest{Content: files[targets[index].Name].Content, Phase: admin.PhaseCompare})
+	answers, err := askEach(ctx, rollout.nodes.withTimeout(rollout.SettleTimeout), targets, func(index int) Query[api.ConfigResult] {
+		return client.Bind(api.InstallConfig, api.InstallRequest{Content: files[targets[index].Name].Content, Phase: api.PhaseCompare})
 	})
-	rollout.limitChanges = map[string][]config.Change{}
+	rollout.limitChanges = map[string][]api.ConfigChange{}
 	for index, answer := range answers {
 		if rollout.limitChanges[answer.Node] = answer.Result.FileLimitChanges; answer.Result.FileLimitChanges == nil {
 			rollout.limitChanges[answer.Node] = answer.Result.Changes
@@ -131,8 +130,8 @@ func (rollout *Rollout) Run(ctx context.Context) error {
 	}
 	// A reflector must admit a switch and its racks before that switch uses it.
 	if err := rollout.runSteps(ctx, []rolloutStep{
-		{admin.RoleReflector, rollout.addPeers}, {admin.RoleReflector, rollout.waitForMesh},
-		{admin.RoleSwitch, rollout.addPeers}, {admin.RoleRack, rollout.addPeers},
+		{api.RoleReflector, rollout.addPeers}, {api.RoleReflector, rollout.waitForMesh},
+		{api.RoleSwitch, rollout.addPeers}, {api.RoleRack, rollout.addPeers},
 	}); err != nil {
 		return err
 	}
@@ -142,13 +141,13 @@ func (rollout *Rollout) Run(ctx context.Context) error {
 	}
 	// A reflector refuses to drop a rack that its switch still has.
 	return rollout.runSteps(ctx, []rolloutStep{
-		{admin.RoleSwitch, rollout.dropReflectors}, {admin.RoleSwitch, rollout.finishSwitch},
-		{admin.RoleRack, rollout.finishRackProcess}, {admin.RoleReflector, rollout.finishNode},
+		{api.RoleSwitch, rollout.dropReflectors}, {api.RoleSwitch, rollout.finishSwitch},
+		{api.RoleRack, rollout.finishRackProcess}, {api.RoleReflector, rollout.finishNode},
 	})
 }
 
 type rolloutStep struct {
-	role   admin.Role
+	role   api.Role
 	change func(context.Context, *Difference) error
 }
 
@@ -163,7 +162,7 @@ func (rollout *Rollout) runSteps(ctx context.Context, steps []rolloutStep) error
 
 // ListDrained returns the nodes that were drained, or had a drained link, at the survey, and still do.
 func (rollout *Rollout) ListDrained(ctx context.Context) (names []string) {
-	answers, _ := AskNodes(ctx, rollout.nodes, rollout.survey.drained, (*admin.Client).GetStatus)
+	answers, _ := AskNodes(ctx, rollout.nodes, rollout.survey.drained, (*client.Client).GetStatus)
 	for _, answer := range answers {
 		if hasDrain(answer.Result.Reasons) {
 			names = append(names, answer.Node)
@@ -173,10 +172,10 @@ func (rollout *Rollout) ListDrained(ctx context.Context) (names []string) {
 }
 
 // changeNodes lets the changes in progress end after a failure, so that no node is left in an unknown state.
-func (rollout *Rollout) changeNodes(ctx context.Context, role admin.Role, change func(context.Context, *Difference) error) error {
+func (rollout *Rollout) changeNodes(ctx context.Context, role api.Role, change func(context.Context, *Difference) error) error {
 	var group errgroup.Group
 	var hasFailed atomic.Bool
-	if group.SetLimit(rollout.BatchSize); role == admin.RoleReflector {
+	if group.SetLimit(rollout.BatchSize); role == api.RoleReflector {
 		group.SetLimit(1)
 	}
 	for _, difference := range rollout.Differences {
@@ -195,12 +194,12 @@ func (rollout *Rollout) changeNodes(ctx context.Context, role admin.Role, change
 	return group.Wait()
 }
 
-func (rollout *Rollout) installFile(ctx context.Context, difference *Difference, phase admin.InstallPhase) error {
-	request := admin.InstallRequest{Content: difference.file.Content, Phase: phase}
-	if phase == admin.PhaseAdd && difference.additionContent != "" {
+func (rollout *Rollout) installFile(ctx context.Context, difference *Difference, phase api.InstallPhase) error {
+	request := api.InstallRequest{Content: difference.file.Content, Phase: phase}
+	if phase == api.PhaseAdd && difference.additionContent != "" {
 		request.Content = difference.additionContent
 	}
-	query := admin.InstallConfig.Bind(request)
+	query := client.Bind(api.InstallConfig, request)
 	// A refusal may be due to a change of another node that has not arrived yet.
 	for deadline := time.Now().Add(rollout.nodes.Timeout); ; {
 		outcome, err := AskNode(ctx, rollout.nodes.withTimeout(rollout.SettleTimeout), difference.target, query)
@@ -208,7 +207,7 @@ func (rollout *Rollout) installFile(ctx context.Context, difference *Difference,
 		case err != nil:
 			return err
 		case outcome.IsApplied:
-			if phase == admin.PhaseFinish || len(outcome.Changes) > 0 {
+			if phase == api.PhaseFinish || len(outcome.Changes) > 0 {
 				rollout.reportMutex.Lock()
 				defer rollout.reportMutex.Unlock()
 				rollout.ReportStep(difference.Node, phase)
@@ -221,35 +220,35 @@ func (rollout *Rollout) installFile(ctx context.Context, difference *Difference,
 }
 
 func (rollout *Rollout) addPeers(ctx context.Context, difference *Difference) error {
-	return rollout.installFile(ctx, difference, admin.PhaseAdd)
+	return rollout.installFile(ctx, difference, api.PhaseAdd)
 }
 
 func (rollout *Rollout) finishNode(ctx context.Context, difference *Difference) error {
-	err := rollout.installFile(ctx, difference, admin.PhaseFinish)
+	err := rollout.installFile(ctx, difference, api.PhaseFinish)
 	difference.IsApplied = err == nil
 	return err
 }
 
 // waitForMesh lets a new reflector get the table before any switch uses it.
 func (rollout *Rollout) waitForMesh(ctx context.Context, difference *Difference) error {
-	return rollout.waitForReflectors(ctx, difference, func([]node.PeerInfo) bool { return true })
+	return rollout.waitForReflectors(ctx, difference, func([]api.PeerInfo) bool { return true })
 }
 
 // waitForReflectors waits, while isNeeded holds for its sessions, until a node is synchronized with each of the
 // reflectors in its new file that answered the survey. A switch needs at least one. If no reflector was serving, a
 // session suffices: none synchronizes before it serves, and that may need a later step.
-func (rollout *Rollout) waitForReflectors(ctx context.Context, difference *Difference, isNeeded func([]node.PeerInfo) bool) error {
+func (rollout *Rollout) waitForReflectors(ctx context.Context, difference *Difference, isNeeded func([]api.PeerInfo) bool) error {
 	expected := slices.DeleteFunc(slices.Clone(difference.file.Reflectors), func(id fabric.RouterID) bool { return !rollout.survey.liveRouters[id] })
 	return waitUntil(ctx, rollout.SettleTimeout, func(ctx context.Context) error {
-		peers, err := AskNode(ctx, rollout.nodes, difference.target, (*admin.Client).GetPeers)
+		peers, err := AskNode(ctx, rollout.nodes, difference.target, (*client.Client).GetPeers)
 		if err != nil || !isNeeded(peers) {
 			return err
 		}
-		if len(expected) == 0 && difference.target.Role == admin.RoleSwitch {
+		if len(expected) == 0 && difference.target.Role == api.RoleSwitch {
 			return fmt.Errorf("%w: no reflector of %s in the inventory answers", ErrRefused, difference.Node)
 		}
 		for _, id := range expected {
-			if !slices.ContainsFunc(peers, func(peer node.PeerInfo) bool {
+			if !slices.ContainsFunc(peers, func(peer api.PeerInfo) bool {
 				return peer.RouterID == id && (peer.State == "synchronized" || rollout.survey.source == nil && peer.IsConnected())
 			}) {
 				return fmt.Errorf("%s is not synchronized with %s", difference.Node, rollout.nodes.GetName(id))
@@ -260,8 +259,8 @@ func (rollout *Rollout) waitForReflectors(ctx context.Context, difference *Diffe
 }
 
 // hasOldSession reports whether one of peers is connected, and is not a reflector of the new file.
-func (difference *Difference) hasOldSession(peers []node.PeerInfo) bool {
-	return slices.ContainsFunc(peers, func(peer node.PeerInfo) bool {
+func (difference *Difference) hasOldSession(peers []api.PeerInfo) bool {
+	return slices.ContainsFunc(peers, func(peer api.PeerInfo) bool {
 		return isConnected(peer) && !slices.Contains(difference.file.Reflectors, peer.RouterID)
 	})
 }
@@ -272,30 +271,30 @@ func (rollout *Rollout) dropReflectors(ctx context.Context, difference *Differen
 	if len(rollout.oldRacks) == 0 {
 		return nil
 	}
-	peers, err := AskNode(ctx, rollout.nodes, difference.target, (*admin.Client).GetPeers)
+	peers, err := AskNode(ctx, rollout.nodes, difference.target, (*client.Client).GetPeers)
 	if err != nil || !difference.hasOldSession(peers) {
 		return err
 	}
 	if err := rollout.waitForReflectors(ctx, difference, difference.hasOldSession); err != nil {
 		return err
 	}
-	return rollout.installFile(ctx, difference, admin.PhaseDropReflectors)
+	return rollout.installFile(ctx, difference, api.PhaseDropReflectors)
 }
 
 // waitForReadmission lets a switch synchronize that no reflector heard, as when each refused its old racks. It returns
 // the attachments that tell which of its links are in use.
-func (rollout *Rollout) waitForReadmission(ctx context.Context, difference *Difference) ([]node.EthernetSegmentInfo, error) {
+func (rollout *Rollout) waitForReadmission(ctx context.Context, difference *Difference) ([]api.EthernetSegmentInfo, error) {
 	id := difference.target.RouterID
-	if len(rollout.oldRacks[id]) == 0 || rollout.survey.source == nil || slices.ContainsFunc(rollout.segments, func(segment node.EthernetSegmentInfo) bool {
-		return slices.ContainsFunc(segment.Members, func(member node.MemberInfo) bool { return member.Switch == id && member.IsReachable })
+	if len(rollout.oldRacks[id]) == 0 || rollout.survey.source == nil || slices.ContainsFunc(rollout.segments, func(segment api.EthernetSegmentInfo) bool {
+		return slices.ContainsFunc(segment.Members, func(member api.MemberInfo) bool { return member.Switch == id && member.IsReachable })
 	}) {
 		return rollout.segments, nil
 	}
 	// A switch that stays cut off may still drop a link. It refuses if that is unsafe.
-	if err := rollout.waitForReflectors(ctx, difference, func([]node.PeerInfo) bool { return true }); err != nil {
+	if err := rollout.waitForReflectors(ctx, difference, func([]api.PeerInfo) bool { return true }); err != nil {
 		return rollout.segments, ctx.Err()
 	}
-	return AskNode(ctx, rollout.nodes, difference.target, admin.ListRacks(rollout.oldRacks[id]...))
+	return AskNode(ctx, rollout.nodes, difference.target, client.ListRacks(rollout.oldRacks[id]...))
 }
 
 // finishSwitch first moves the traffic off each working session and link that the switch loses. After an error
@@ -316,7 +315,7 @@ func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference
 		return err
 	}
 	for _, segment := range segments {
-		isUsed := slices.ContainsFunc(segment.Members, func(member node.MemberInfo) bool { return member.Switch == target.RouterID && isWorking(member) })
+		isUsed := slices.ContainsFunc(segment.Members, func(member api.MemberInfo) bool { return member.Switch == target.RouterID && isWorking(member) })
 		if isUsed && !slices.Contains(target.Racks, segment.Rack) && len(rollout.nodes.ListRackProcesses(segment.Rack)) > 0 {
 			wasDrained, err := rollout.nodes.isDrained(ctx, target, segment.Rack)
 			if err != nil {
@@ -370,7 +369,7 @@ func newLastLinkError(switchName string, rack fabric.RackID) error {
 	return fmt.Errorf("%w: %s keeps its link to rack %d, because none of the rack's links in the inventory is up", ErrRefused, switchName, rack)
 }
 
-func isWorking(member node.MemberInfo) bool {
+func isWorking(member api.MemberInfo) bool {
 	return member.IsReachable && member.State != fabric.LinkDown.String()
 }
 
@@ -378,8 +377,8 @@ func isWorking(member node.MemberInfo) bool {
 func (rollout *Rollout) drainLink(ctx context.Context, target *Node, rack fabric.RackID) error {
 	nodes := rollout.nodes
 	err := waitUntil(ctx, rollout.SettleTimeout, func(ctx context.Context) error {
-		segments, err := AskNode(ctx, nodes, target, admin.ListRacks(rack))
-		if err != nil || len(segments) > 0 && slices.ContainsFunc(segments[0].Members, func(member node.MemberInfo) bool {
+		segments, err := AskNode(ctx, nodes, target, client.ListRacks(rack))
+		if err != nil || len(segments) > 0 && slices.ContainsFunc(segments[0].Members, func(member api.MemberInfo) bool {
 			other := nodes.FindRouter(member.Switch)
 			return member.IsReachable && member.State == fabric.LinkUp.String() && other != nil && slices.Contains(other.Racks, rack)
 		}) {
@@ -388,7 +387,7 @@ func (rollout *Rollout) drainLink(ctx context.Context, target *Node, rack fabric
 		return newLastLinkError(target.Name, rack)
 	})
 	if err == nil {
-		_, err = rollout.survey.withoutSilent(nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, Rack: rack, IsTemporary: true}, nodes.Timeout)
+		_, err = rollout.survey.withoutSilent(nodes).Drain(ctx, target, api.DrainRequest{IsDrained: true, Rack: rack, IsTemporary: true}, nodes.Timeout)
 	}
 	return err
 }

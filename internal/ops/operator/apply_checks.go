@@ -7,10 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/ops/deploy"
 )
 
@@ -35,12 +36,12 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 	// detached VM stays until its timeout.
 	departingRacks := map[fabric.RackID]bool{}
 	for _, link := range links {
-		if link.reporter.Role == admin.RoleRack && link.isWorking && !slices.Contains(link.reporter.Racks, link.Rack) {
+		if link.reporter.Role == api.RoleRack && link.isWorking && !slices.Contains(link.reporter.Racks, link.Rack) {
 			departingRacks[link.Rack] = true
 		}
 	}
 	for index := 0; err == nil && index < len(links); index++ {
-		if link := links[index]; link.reporter.Role == admin.RoleRack {
+		if link := links[index]; link.reporter.Role == api.RoleRack {
 			err = rollout.checkRackLink(ctx, link)
 		} else {
 			changes := differences[link.reporter].Changes
@@ -57,15 +58,15 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 }
 
 // findChange returns the zero Change if changes has none with key.
-func findChange(changes []config.Change, key string) config.Change {
-	if index := slices.IndexFunc(changes, func(change config.Change) bool { return change.Key == key }); index >= 0 {
+func findChange(changes []api.ConfigChange, key string) api.ConfigChange {
+	if index := slices.IndexFunc(changes, func(change api.ConfigChange) bool { return change.Key == key }); index >= 0 {
 		return changes[index]
 	}
-	return config.Change{}
+	return api.ConfigChange{}
 }
 
 // findLinkChange is findChange for the endpoint of the process of rack, in the changes of a switch.
-func findLinkChange(changes []config.Change, rack fabric.RackID) config.Change {
+func findLinkChange(changes []api.ConfigChange, rack fabric.RackID) api.ConfigChange {
 	return findChange(changes, fmt.Sprintf("links[%d].address", rack))
 }
 
@@ -122,9 +123,9 @@ func (rollout *Rollout) checkUnlistedRack(ctx context.Context, source *Node, rac
 	return rollout.requireNoAddress(ctx, source, rack, fmt.Sprintf("is not in the inventory; migrate its VMs, or use 'evpn retire --rack %d'", rack))
 }
 
-// countAddresses counts the addresses of rack in the table of source, up to admin.MaxListedAddresses, without the entries of static_segments.
+// countAddresses counts the addresses of rack in the table of source, up to api.MaxListedAddresses, without the entries of static_segments.
 func (f *Fabric) countAddresses(ctx context.Context, source *Node, rack fabric.RackID) (int, error) {
-	records, err := AskNode(ctx, f, source, admin.ListAddresses.Bind(admin.AddressFilter{Rack: rack, Limit: admin.MaxListedAddresses}))
+	records, err := AskNode(ctx, f, source, client.Bind(api.ListAddresses, api.AddressFilter{Rack: rack, Limit: api.MaxListedAddresses}))
 	return len(slices.DeleteFunc(records, func(record fabric.Address) bool { return record.MAC == packet.GetRackMAC(rack) })), err
 }
 
@@ -137,21 +138,21 @@ func (rollout *Rollout) requireNoAddress(ctx context.Context, source *Node, rack
 }
 
 // checkSwitchLink takes the changes of the link's switch. A link has one address, so a new one cannot be added beside the old.
-func (rollout *Rollout) checkSwitchLink(ctx context.Context, link linkReport, changes []config.Change, isHostChecked bool) error {
+func (rollout *Rollout) checkSwitchLink(ctx context.Context, link linkReport, changes []api.ConfigChange, isHostChecked bool) error {
 	if link.isWorking && !isHostChecked && findLinkChange(changes, link.Rack).To != "" {
 		return rollout.requireNoAddress(ctx, link.reporter, link.Rack, fmt.Sprintf(
 			"the inventory moves it to another rack process; migrate or detach its VMs, and wait until 'evpn show mac --rack %d' is empty", link.Rack))
 	}
 	if rollout.survey.source == nil && slices.Contains(rollout.changedRacks, link.Rack) {
 		err := rollout.checkUnlistedRack(ctx, link.reporter, link.Rack)
-		if admin.IsRefusal(err) {
+		if client.IsRefusal(err) {
 			return fmt.Errorf("%w: rack %d is not in the inventory, and may have addresses; if it is dead, put it back and use 'evpn retire --rack %[2]d': %w", ErrRefused, link.Rack, err)
 		}
 		return err
 	}
 	if link.isWorking {
 		// The source may be on another side of a partition. A switch without a table has nothing to add to it.
-		if err := rollout.checkUnlistedRack(ctx, link.reporter, link.Rack); !admin.IsRefusal(err) {
+		if err := rollout.checkUnlistedRack(ctx, link.reporter, link.Rack); !client.IsRefusal(err) {
 			return err
 		}
 	}
@@ -171,12 +172,12 @@ func (rollout *Rollout) checkRackLink(ctx context.Context, link linkReport) erro
 
 // checkFormerHost takes the changes of a switch with a working link to rack. If rack leaves the process at the other end, it
 // asks that process, which may have left the inventory too. An inactive guest has no address, so no other node knows of it.
-func (rollout *Rollout) checkFormerHost(ctx context.Context, rack fabric.RackID, changes []config.Change) error {
+func (rollout *Rollout) checkFormerHost(ctx context.Context, rack fabric.RackID, changes []api.ConfigChange) error {
 	endpoint := findLinkChange(changes, rack).From
 	if endpoint == "" {
 		return nil
 	}
-	member := deploy.Member{Name: "the rack process at " + endpoint, Role: admin.RoleRack}
+	member := deploy.Member{Name: "the rack process at " + endpoint, Role: api.RoleRack}
 	if err := member.Listen.UnmarshalText([]byte(endpoint)); err != nil {
 		return err
 	}
@@ -192,9 +193,9 @@ func (rollout *Rollout) checkFormerHost(ctx context.Context, rack fabric.RackID,
 
 // checkDepartingRack asks the rack process host for the VMs that it would lose with rack.
 func (rollout *Rollout) checkDepartingRack(ctx context.Context, host *Node, rack fabric.RackID) error {
-	vms, err := AskNode(ctx, rollout.nodes, host, admin.ListVMs.Bind(admin.VMFilter{Rack: rack}))
+	vms, err := AskNode(ctx, rollout.nodes, host, client.Bind(api.ListVMs, api.VMFilter{Rack: rack}))
 	switch {
-	case slices.ContainsFunc(vms, func(vm admin.VMStatus) bool { return vm.TAP != "" || vm.Interface != "" }):
+	case slices.ContainsFunc(vms, func(vm api.VMStatus) bool { return vm.TAP != "" || vm.Interface != "" }):
 		return fmt.Errorf("%w: rack %d has VMs with TAP devices in %s: detach them first", ErrRefused, rack, host.Name)
 	case len(vms) > 0 && len(rollout.nodes.ListRackProcesses(rack)) > 0:
 		return fmt.Errorf("%w: rack %d has VMs in %s, but the inventory moves it to another rack process; migrate or detach them first", ErrRefused, rack, host.Name)

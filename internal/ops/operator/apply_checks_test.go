@@ -6,11 +6,10 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/bfd"
 	"bilvane.example/evpn/internal/ops/deploy"
 	"bilvane.example/evpn/internal/sys/pki"
@@ -24,7 +23,7 @@ func requireResult[Result any](result Result, err error) Result {
 }
 
 func TestRolloutKeepsLastWorkingEndpoint(t *testing.T) {
-	for role, listKey := range map[admin.Role]string{admin.RoleRack: "racks[1].switches", admin.RoleSwitch: "reflectors", admin.RoleReflector: "switches"} {
+	for role, listKey := range map[api.Role]string{api.RoleRack: "racks[1].switches", api.RoleSwitch: "reflectors", api.RoleReflector: "switches"} {
 		for _, testCase := range []struct {
 			readdressed []fabric.RouterID
 			live        fabric.RouterID
@@ -32,19 +31,19 @@ func TestRolloutKeepsLastWorkingEndpoint(t *testing.T) {
 		}{{[]fabric.RouterID{8, 9}, 0, true}, {[]fabric.RouterID{8}, 0, false}, {[]fabric.RouterID{8, 9}, 9, false}} {
 			f, up := newInventoryFabric(t), fabric.LinkUp.String()
 			target := f.addMockNode(t, "node-1", role, getSettledStatus, func(server *admin.Server) {
-				handleConstant(server, admin.GetPeers, []node.PeerInfo{{RouterID: 8, State: "synchronized"}, {RouterID: 9, State: "synchronized"}})
-				handleConstant(server, admin.GetLinks, []admin.Link{{Rack: 1, Switch: 8, State: up}, {Rack: 1, Switch: 9, State: up}})
-				handleConstant(server, admin.ListBFDSessions, nil)
+				handleConstant(server, api.GetPeers, []api.PeerInfo{{RouterID: 8, State: "synchronized"}, {RouterID: 9, State: "synchronized"}})
+				handleConstant(server, api.GetLinks, []api.Link{{Rack: 1, Switch: 8, State: up}, {Rack: 1, Switch: 9, State: up}})
+				handleConstant(server, api.ListBFDSessions, nil)
 			})
 			target.Racks = []fabric.RackID{1}
-			f.Nodes = append(f.Nodes, &Node{RouterID: 8}, &Node{RouterID: 9}, &Node{Role: admin.RoleRack, Racks: target.Racks})
+			f.Nodes = append(f.Nodes, &Node{RouterID: 8}, &Node{RouterID: 9}, &Node{Role: api.RoleRack, Racks: target.Racks})
 			difference := &Difference{target: target, file: deploy.ConfigFile{Reflectors: []fabric.RouterID{8, 9}}}
 			for _, id := range testCase.readdressed {
-				difference.Changes = append(difference.Changes, config.Change{Key: fmt.Sprintf("%s[%v].address", listKey, id), From: "127.0.0.1:1", To: "127.0.0.1:3"})
+				difference.Changes = append(difference.Changes, api.ConfigChange{Key: fmt.Sprintf("%s[%v].address", listKey, id), From: "127.0.0.1:1", To: "127.0.0.1:3"})
 			}
 			rollout := &Rollout{
 				nodes: f, survey: &Survey{liveRouters: map[fabric.RouterID]bool{testCase.live: true}}, Skipped: []Skip{{}}, Differences: []*Difference{difference},
-				segments: []node.EthernetSegmentInfo{{Rack: 1, Members: []node.MemberInfo{{Switch: 8, State: up, IsReachable: true}, {Switch: 9, State: up, IsReachable: true}}}},
+				segments: []api.EthernetSegmentInfo{{Rack: 1, Members: []api.MemberInfo{{Switch: 8, State: up, IsReachable: true}, {Switch: 9, State: up, IsReachable: true}}}},
 			}
 			expectRefusal(t, []any{role, testCase}, rollout.CheckRemovals(t.Context()), testCase.isRefused)
 		}
@@ -58,20 +57,20 @@ func TestRolloutAsksRackProcessThatLeavesInventory(t *testing.T) {
 		tap                   string
 		isAnswered, isRefused bool
 	}{{"tap0", true, true}, {"", true, false}, {"", false, true}} {
-		host := deploy.Member{Role: admin.RoleRack, Listen: fabric.Endpoint{IP: fabric.IPv4(127<<24 | 4<<16 | rand.N(1<<16)), Port: 9400}}
+		host := deploy.Member{Role: api.RoleRack, Listen: fabric.Endpoint{IP: fabric.IPv4(127<<24 | 4<<16 | rand.N(1<<16)), Port: 9400}}
 		server, identity := admin.NewServer(logger), host.GetIdentity()
 		if testCase.isAnswered {
-			handleConstant(server, admin.ListVMs, []admin.VMStatus{{VM: admin.VM{Rack: 2, VNI: 1, MAC: 1, TAP: testCase.tap}, State: node.VMInactive}})
+			handleConstant(server, api.ListVMs, []api.VMStatus{{VM: api.VM{Rack: 2, VNI: 1, MAC: 1, TAP: testCase.tap}, State: api.VMInactive}})
 		}
 		credentials := requireResult(pki.OpenNodeCredentials(authority.GetCertificatePath(), requireResult(authority.Issue(identity, pki.DefaultValidity)), identity, logger))
 		stopServer := requireResult(server.StartNetwork(host.GetAdminEndpoint(), credentials))
 		f := newInventoryFabric(t)
 		f.credentials = requireResult(pki.OpenUserCredentials(operatorPath))
-		target := f.addMockNode(t, "leaf-1", admin.RoleSwitch, getSettledStatus, func(server *admin.Server) {
-			handleConstant(server, admin.ListBFDSessions, []node.BFDSessionInfo{{Peer: "rack 2", State: bfd.Up.String()}})
-			handleConstant(server, admin.ListAddresses, nil)
+		target := f.addMockNode(t, "leaf-1", api.RoleSwitch, getSettledStatus, func(server *admin.Server) {
+			handleConstant(server, api.ListBFDSessions, []api.BFDSessionInfo{{Peer: "rack 2", State: bfd.Up.String()}})
+			handleConstant(server, api.ListAddresses, nil)
 		})
-		rollout := &Rollout{nodes: f, survey: &Survey{}, Differences: []*Difference{{target: target, Changes: []config.Change{{Key: "links[2].address", From: host.Listen.String()}}}}}
+		rollout := &Rollout{nodes: f, survey: &Survey{}, Differences: []*Difference{{target: target, Changes: []api.ConfigChange{{Key: "links[2].address", From: host.Listen.String()}}}}}
 		expectRefusal(t, testCase, rollout.CheckRemovals(t.Context()), testCase.isRefused)
 		requireResult(0, stopServer())
 	}
@@ -81,7 +80,7 @@ func TestStaticSegmentDoesNotBlockRemovalOfRack(t *testing.T) {
 	static := fabric.Address{Key: fabric.Key{VNI: 1, MAC: packet.GetRackMAC(2)}, Rack: 2}
 	for _, records := range [][]fabric.Address{{static}, {static, {Key: fabric.Key{VNI: 2, MAC: 1}, Rack: 2}}} {
 		f := newInventoryFabric(t)
-		source := f.addMockNode(t, "rr-1", admin.RoleReflector, getSettledStatus, func(server *admin.Server) { handleConstant(server, admin.ListAddresses, records) })
+		source := f.addMockNode(t, "rr-1", api.RoleReflector, getSettledStatus, func(server *admin.Server) { handleConstant(server, api.ListAddresses, records) })
 		expectRefusal(t, records, (&Rollout{nodes: f}).checkUnlistedRack(t.Context(), source, 2), len(records) > 1)
 	}
 }

@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
-// A configuration has one endpoint for each router ID, so admin.PhaseAdd replaces a changed one. If the peer still runs at
+// A configuration has one endpoint for each router ID, so api.PhaseAdd replaces a changed one. If the peer still runs at
 // the old endpoint, that removes a link or session before any wait for its replacement.
 
 // checkEndpoints refuses such a change of every working link of a rack that stays, or of every session of a switch.
@@ -21,11 +22,11 @@ func (rollout *Rollout) checkEndpoints(ctx context.Context, links []linkReport) 
 	for _, difference := range rollout.Differences {
 		var err error
 		switch difference.target.Role {
-		case admin.RoleRack:
+		case api.RoleRack:
 			err = rollout.checkLinkEndpoints(difference, links)
-		case admin.RoleSwitch:
+		case api.RoleSwitch:
 			err = rollout.checkReflectorEndpoints(ctx, difference)
-		case admin.RoleReflector:
+		case api.RoleReflector:
 			err = rollout.checkClientEndpoints(difference)
 		}
 		if err != nil {
@@ -98,7 +99,7 @@ func (rollout *Rollout) checkReflectorEndpoints(ctx context.Context, difference 
 	if !slices.ContainsFunc(difference.file.Reflectors, func(id fabric.RouterID) bool { return rollout.isReaddressed(difference, "reflectors", id) }) {
 		return nil
 	}
-	peers, err := AskNode(ctx, rollout.nodes, difference.target, (*admin.Client).GetPeers)
+	peers, err := AskNode(ctx, rollout.nodes, difference.target, (*client.Client).GetPeers)
 	if err != nil {
 		return err
 	}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A reflector refuses the session of a switch that has a rack outside its entry, and a switch needs a session to drop
@@ -16,7 +16,7 @@ import (
 func (rollout *Rollout) listOldRacks() map[fabric.RouterID][]fabric.RackID {
 	isConfirmed := listMemberLinks(rollout.segments)
 	for _, link := range rollout.links {
-		if link.reporter.Role == admin.RoleRack {
+		if link.reporter.Role == api.RoleRack {
 			isConfirmed[link.LinkID] = true
 		}
 	}
@@ -25,7 +25,7 @@ func (rollout *Rollout) listOldRacks() map[fabric.RouterID][]fabric.RackID {
 	}
 	oldRacks := map[fabric.RouterID][]fabric.RackID{}
 	for _, link := range rollout.links {
-		if link.reporter.Role != admin.RoleSwitch || slices.Contains(link.reporter.Racks, link.Rack) {
+		if link.reporter.Role != api.RoleSwitch || slices.Contains(link.reporter.Racks, link.Rack) {
 			continue
 		}
 		if isConfirmed[link.LinkID] || slices.Contains(rollout.listChangedRacks(fmt.Sprintf("switches[%v]", link.Switch)), link.Rack) {
@@ -35,12 +35,12 @@ func (rollout *Rollout) listOldRacks() map[fabric.RouterID][]fabric.RackID {
 	return oldRacks
 }
 
-// planOldRacks sets the content of admin.PhaseAdd for each reflector of a switch in oldRacks. It adds a difference for
+// planOldRacks sets the content of api.PhaseAdd for each reflector of a switch in oldRacks. It adds a difference for
 // one that already has its final file.
 func (rollout *Rollout) planOldRacks() error {
 	rollout.oldRacks = rollout.listOldRacks()
 	contents, err := rollout.inventory.RenderWithExtraRacks(rollout.oldRacks)
-	reflectors, _ := rollout.survey.splitNodes(rollout.nodes.ListNodes(admin.RoleReflector))
+	reflectors, _ := rollout.survey.splitNodes(rollout.nodes.ListNodes(api.RoleReflector))
 	for _, target := range reflectors {
 		content, hasOldRacks := contents[target.Name]
 		if !hasOldRacks {

@@ -9,7 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 )
 
 // minBackupIdleTimeout leaves a reflector time to finish a commit and to take the snapshot.
@@ -17,8 +18,8 @@ const minBackupIdleTimeout = 30 * time.Second
 
 // ListBackupSources returns the serving reflectors, ordered by address count, highest first.
 func (f *Fabric) ListBackupSources(ctx context.Context) (sources []*Node, err error) {
-	reflectors, statuses := f.ListNodes(admin.RoleReflector), map[*Node]admin.Status{}
-	answers, _ := AskNodes(ctx, f, reflectors, (*admin.Client).GetStatus)
+	reflectors, statuses := f.ListNodes(api.RoleReflector), map[*Node]api.Status{}
+	answers, _ := AskNodes(ctx, f, reflectors, (*client.Client).GetStatus)
 	for index, answer := range answers {
 		if answer.Result.IsServing {
 			sources, statuses[reflectors[index]] = append(sources, reflectors[index]), answer.Result
@@ -34,8 +35,8 @@ func (f *Fabric) ListBackupSources(ctx context.Context) (sources []*Node, err er
 }
 
 // CopyBackup writes an archive of the store of source to output. It takes any time while data keeps arriving.
-func (f *Fabric) CopyBackup(ctx context.Context, source *Node, request admin.BackupRequest, output io.Writer) error {
-	for _, process := range f.ListNodes(admin.RoleRack) {
+func (f *Fabric) CopyBackup(ctx context.Context, source *Node, request api.BackupRequest, output io.Writer) error {
+	for _, process := range f.ListNodes(api.RoleRack) {
 		request.Racks = append(request.Racks, process.Racks...)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/ops/deploy"
 	"bilvane.example/evpn/internal/sys/pki"
@@ -53,7 +55,7 @@ func BenchmarkStatusOfReferenceFabric(b *testing.B) {
 	path, logger := filepath.Join(b.TempDir(), "inventory.yaml"), slog.New(slog.DiscardHandler)
 	mustSucceed(0, os.WriteFile(path, []byte(formatReferenceInventory()), 0o600))
 	authority, server := mustSucceed(pki.OpenAuthority(b.TempDir())), admin.NewServer(logger)
-	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) { return admin.Status{IsServing: true}, nil })
+	admin.Handle(server, api.GetStatus, func(context.Context, api.Empty) (api.Status, error) { return api.Status{IsServing: true}, nil })
 	silentCount := 0
 	for _, member := range mustSucceed(deploy.LoadInventory(path)).ListMembers() {
 		if member.Site == benchmarkSiteCount-1 {
@@ -69,7 +71,7 @@ func BenchmarkStatusOfReferenceFabric(b *testing.B) {
 	credentials := mustSucceed(pki.OpenUserCredentials(mustSucceed(authority.IssueUser(pki.User{Access: pki.AccessReader, Name: "test"}, time.Hour))))
 	for b.Loop() {
 		f := OpenInventory(mustSucceed(deploy.LoadInventory(path)), credentials, Timeouts{Timeout: 3 * time.Second, StragglerTimeout: 600 * time.Millisecond})
-		answers, _ := AskNodes(b.Context(), f, f.Nodes, (*admin.Client).GetStatus)
+		answers, _ := AskNodes(b.Context(), f, f.Nodes, (*client.Client).GetStatus)
 		if unanswered := DescribeUnanswered(answers); !strings.Contains(fmt.Sprint(unanswered), fmt.Sprintf(" and %d others", silentCount-maxListedNames)) {
 			b.Fatalf("expected %d silent nodes: %v", silentCount, unanswered)
 		}

@@ -9,9 +9,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 const (
@@ -37,8 +37,10 @@ type CaptureSummary struct {
 func (f *Fabric) CaptureLink(
 	ctx context.Context, target *Node, rack fabric.RackID, vni fabric.VNI, maxFrames int, openOutput func() (io.Writer, error),
 ) (summary CaptureSummary, err error) {
-	request, uncanceled := admin.CaptureRequest{ReaderID: rand.Uint64(), Rack: rack, VNI: vni}, context.WithoutCancel(ctx)
-	read := func() (node.Capture, error) { return AskNode(uncanceled, f, target, admin.ReadCapture.Bind(request)) }
+	request, uncanceled := api.CaptureRequest{ReaderID: rand.Uint64(), Rack: rack, VNI: vni}, context.WithoutCancel(ctx)
+	read := func() (api.Capture, error) {
+		return AskNode(uncanceled, f, target, client.Bind(api.ReadCapture, request))
+	}
 	if _, err := read(); err != nil {
 		return summary, err
 	}
@@ -62,7 +64,7 @@ func (f *Fabric) CaptureLink(
 	chunks <- appendWords(nil, pcapNanosecondMagic, pcapVersion, 0, 0, pcapSnapLength, pcapLinkEthernet)
 	for isRunning := true; isRunning && (maxFrames <= 0 || summary.FrameCount < maxFrames); {
 		isRunning = sleepFor(ctx, pollInterval) == nil
-		var capture node.Capture
+		var capture api.Capture
 		if capture, err = read(); err == nil && capture.IsFirstRead {
 			err = fmt.Errorf("%s ended the capture between two reads: frames are missing after the first %d", target.Name, summary.FrameCount)
 		}
@@ -95,7 +97,7 @@ func writeChunks(output io.Writer, chunks <-chan []byte) error {
 	return nil
 }
 
-func encodeFrames(frames []node.CapturedFrame) (records []byte) {
+func encodeFrames(frames []api.CapturedFrame) (records []byte) {
 	for _, frame := range frames {
 		size := uint32(len(frame.Data))
 		records = append(appendWords(records, frame.At.Seconds(), uint32(frame.At%fabric.Timestamp(time.Second)), size, size), frame.Data...)

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/sys/pki"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 )
 
 // isCertificateInvalid reports whether the node of answer has failed the operator's verification or, on its admin socket, reports an expiry.
-func isCertificateInvalid(answer *Answer[admin.Status]) bool {
+func isCertificateInvalid(answer *Answer[api.Status]) bool {
 	if certificate := answer.Result.Certificate; certificate != nil {
 		return hasExpired(certificate)
 	}
@@ -19,7 +19,7 @@ func isCertificateInvalid(answer *Answer[admin.Status]) bool {
 }
 
 // hasExpired also holds after the expiry of the issuer, if the node reports that.
-func hasExpired(certificate *pki.CertificateStatus) bool {
+func hasExpired(certificate *api.CertificateStatus) bool {
 	return time.Now().After(certificate.ExpiresAt) || !certificate.AuthorityExpiresAt.IsZero() && time.Now().After(certificate.AuthorityExpiresAt)
 }
 
@@ -28,7 +28,7 @@ func (plan *RollingRestart) requireValidCertificates(ctx context.Context, target
 	if plan.IsForced {
 		return nil
 	}
-	status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
+	status, err := AskNode(ctx, plan.nodes, target, (*client.Client).GetStatus)
 	switch certificate := status.Certificate; {
 	case err != nil:
 		return err
@@ -36,10 +36,10 @@ func (plan *RollingRestart) requireValidCertificates(ctx context.Context, target
 		return fmt.Errorf("%w: %s could not start again with its present TLS files; replace them, or add --force: %s", ErrRefused, target.Name, certificate.ReloadError)
 	case certificate != nil && hasExpired(certificate):
 		return fmt.Errorf("%w: %s has an expired or invalid certificate, and could not start again; replace it, or add --force", ErrRefused, target.Name)
-	case target.Role == admin.RoleRack || len(plan.survey.hasInvalidCertificate) == 0:
+	case target.Role == api.RoleRack || len(plan.survey.hasInvalidCertificate) == 0:
 		return nil
 	}
-	peers, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetPeers)
+	peers, err := AskNode(ctx, plan.nodes, target, (*client.Client).GetPeers)
 	for _, peer := range peers {
 		if isConnected(peer) && plan.survey.hasInvalidCertificate[peer.RouterID] {
 			return fmt.Errorf("%w: %s has an expired or invalid certificate, and could not connect to %s again; replace it, or add --force",

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // Drain applies request to target. For a switch it returns propagationTime after the other switches and the racks
 // have followed. A reflector's switches get feedTimeout to leave it. After ErrRefused, target is as it was before.
-func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainRequest, feedTimeout time.Duration) (result admin.DrainResult, err error) {
+func (f *Fabric) Drain(ctx context.Context, target *Node, request api.DrainRequest, feedTimeout time.Duration) (result api.DrainResult, err error) {
 	wasDrained, err := f.isDrained(ctx, target, request.Rack)
 	if err == nil {
 		result, err = f.requestDrain(ctx, target, request)
@@ -32,7 +32,7 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 		return result, err
 	case !request.IsDrained:
 		return result, sleepFor(ctx, propagationTime)
-	case target.Role == admin.RoleReflector:
+	case target.Role == api.RoleReflector:
 		err = f.waitForFeeds(ctx, target, request.IsForced, feedTimeout)
 	default:
 		if err = f.waitForSwitches(ctx, target, request); err == nil && !request.IsForced {
@@ -51,28 +51,28 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 
 // isDrained concerns the whole of target if rack is fabric.NoRack, and otherwise only its link to rack.
 func (f *Fabric) isDrained(ctx context.Context, target *Node, rack fabric.RackID) (bool, error) {
-	expected := node.Reason{Kind: node.ReasonLinkDrained, Rack: rack}
+	expected := api.Reason{Kind: api.ReasonLinkDrained, Rack: rack}
 	if rack == fabric.NoRack {
-		expected.Kind = node.ReasonDrained
+		expected.Kind = api.ReasonDrained
 	}
-	status, err := AskNode(ctx, f, target, (*admin.Client).GetStatus)
+	status, err := AskNode(ctx, f, target, (*client.Client).GetStatus)
 	return slices.Contains(status.Reasons, expected), err
 }
 
-func hasDrain(reasons []node.Reason) bool {
+func hasDrain(reasons []api.Reason) bool {
 	return slices.ContainsFunc(reasons, isDrainReason)
 }
 
-func isDrainReason(reason node.Reason) bool {
-	return reason.Kind == node.ReasonDrained || reason.Kind == node.ReasonLinkDrained
+func isDrainReason(reason api.Reason) bool {
+	return reason.Kind == api.ReasonDrained || reason.Kind == api.ReasonLinkDrained
 }
 
 // undoDrain also runs once ctx has ended, and repeats its request while target restarts. With isTemporary,
 // it keeps a drain that an operator has requested since.
 func (f *Fabric) undoDrain(ctx context.Context, target *Node, rack fabric.RackID, isTemporary bool) error {
-	request := admin.DrainRequest{Rack: rack, IsTemporary: isTemporary}
+	request := api.DrainRequest{Rack: rack, IsTemporary: isTemporary}
 	err := waitUntil(context.WithoutCancel(ctx), f.Timeout, func(ctx context.Context) error {
-		_, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
+		_, err := AskNode(ctx, f, target, client.Bind(api.SetDrain, request))
 		return err
 	})
 	switch {
@@ -102,13 +102,13 @@ func (survey *Survey) endTemporaryDrains(ctx context.Context, f *Fabric, isSelec
 
 // requestDrain repeats a request that is refused for a rack's last link during propagationTime, because
 // target may not have heard yet of a sibling's link that has just come up.
-func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.DrainRequest) (admin.DrainResult, error) {
+func (f *Fabric) requestDrain(ctx context.Context, target *Node, request api.DrainRequest) (api.DrainResult, error) {
 	for deadline := time.Now().Add(propagationTime); ; {
-		result, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
+		result, err := AskNode(ctx, f, target, client.Bind(api.SetDrain, request))
 		if err == nil {
 			return result, nil
 		}
-		_, racks, isLastLink := strings.Cut(err.Error(), admin.LastLinkMessage)
+		_, racks, isLastLink := strings.Cut(err.Error(), api.LastLinkMessage)
 		if !isLastLink {
 			return result, err
 		}
@@ -132,9 +132,9 @@ func (f *Fabric) waitForFeeds(ctx context.Context, target *Node, isForced bool, 
 		if err := sleepFor(ctx, propagationTime); err != nil {
 			return err
 		}
-		peers, err := AskNode(ctx, f, target, (*admin.Client).GetPeers)
-		index := slices.IndexFunc(peers, func(peer node.PeerInfo) bool {
-			return peer.Role == string(admin.RoleSwitch) && peer.IsActive && !f.isPeerDead(ctx, peer)
+		peers, err := AskNode(ctx, f, target, (*client.Client).GetPeers)
+		index := slices.IndexFunc(peers, func(peer api.PeerInfo) bool {
+			return peer.Role == string(api.RoleSwitch) && peer.IsActive && !f.isPeerDead(ctx, peer)
 		})
 		switch isLate := time.Now().After(deadline); {
 		case index < 0 || isLate && isForced:
@@ -146,7 +146,7 @@ func (f *Fabric) waitForFeeds(ctx context.Context, target *Node, isForced bool, 
 }
 
 // isPeerDead reports whether the session of peer is suspended and its admin API is out of reach, as for a paused process.
-func (f *Fabric) isPeerDead(ctx context.Context, peer node.PeerInfo) bool {
+func (f *Fabric) isPeerDead(ctx context.Context, peer api.PeerInfo) bool {
 	if peer.IsConnected() {
 		return false
 	}
@@ -154,15 +154,15 @@ func (f *Fabric) isPeerDead(ctx context.Context, peer node.PeerInfo) bool {
 	if member == nil {
 		return true
 	}
-	_, err := AskNode(ctx, f, member, (*admin.Client).GetStatus)
+	_, err := AskNode(ctx, f, member, (*client.Client).GetStatus)
 	return err != nil && ctx.Err() == nil
 }
 
 // waitForSwitches ends with propagationTime, for the packets in flight and the nodes that are not in f.
-func (f *Fabric) waitForSwitches(ctx context.Context, target *Node, request admin.DrainRequest) error {
+func (f *Fabric) waitForSwitches(ctx context.Context, target *Node, request api.DrainRequest) error {
 	if request.IsForced {
 		// A switch without a reflector advertises nothing, so the wait could only time out.
-		if status, err := AskNode(ctx, f, target, (*admin.Client).GetStatus); err == nil && !status.IsServing {
+		if status, err := AskNode(ctx, f, target, (*client.Client).GetStatus); err == nil && !status.IsServing {
 			return nil
 		}
 	}
@@ -182,13 +182,13 @@ func (f *Fabric) waitForSwitches(ctx context.Context, target *Node, request admi
 
 // selectSourceFor prefers a reflector of the switch target. Another may be on the far side of a partition.
 func (f *Fabric) selectSourceFor(ctx context.Context, target *Node) (*Node, error) {
-	peers, err := AskNode(ctx, f, target, (*admin.Client).GetPeers)
+	peers, err := AskNode(ctx, f, target, (*client.Client).GetPeers)
 	if err != nil {
 		return nil, err
 	}
 	connected := *f
-	connected.Nodes = slices.DeleteFunc(f.ListNodes(admin.RoleReflector), func(member *Node) bool {
-		return !slices.ContainsFunc(peers, func(peer node.PeerInfo) bool { return peer.RouterID == member.RouterID && peer.IsConnected() })
+	connected.Nodes = slices.DeleteFunc(f.ListNodes(api.RoleReflector), func(member *Node) bool {
+		return !slices.ContainsFunc(peers, func(peer api.PeerInfo) bool { return peer.RouterID == member.RouterID && peer.IsConnected() })
 	})
 	if source, err := connected.SelectSource(ctx); err == nil {
 		return source, nil
@@ -218,7 +218,7 @@ func (c *drainConfirmation) requireNotUp(rack fabric.RackID, id fabric.RouterID,
 	return nil
 }
 
-func (c *drainConfirmation) checkSegments(segments []node.EthernetSegmentInfo) error {
+func (c *drainConfirmation) checkSegments(segments []api.EthernetSegmentInfo) error {
 	for _, segment := range segments {
 		for _, member := range segment.Members {
 			if err := c.requireNotUp(segment.Rack, member.Switch, member.State); err != nil {
@@ -230,7 +230,7 @@ func (c *drainConfirmation) checkSegments(segments []node.EthernetSegmentInfo) e
 }
 
 func (c *drainConfirmation) checkSource(ctx context.Context) error {
-	segments, err := AskNode(ctx, c.nodes, c.source, admin.ListRacks())
+	segments, err := AskNode(ctx, c.nodes, c.source, client.ListRacks())
 	if err != nil {
 		return err
 	}
@@ -250,14 +250,14 @@ func (c *drainConfirmation) checkSource(ctx context.Context) error {
 
 // checkFollowers asks the processes of the racks, and each switch that the reflectors hear. No other can follow.
 func (c *drainConfirmation) checkFollowers(ctx context.Context) error {
-	followers := slices.DeleteFunc(c.nodes.ListNodes(admin.RoleSwitch, admin.RoleRack), func(member *Node) bool {
-		isConcerned := c.isHeard[member.RouterID] || member.Role == admin.RoleRack &&
+	followers := slices.DeleteFunc(c.nodes.ListNodes(api.RoleSwitch, api.RoleRack), func(member *Node) bool {
+		isConcerned := c.isHeard[member.RouterID] || member.Role == api.RoleRack &&
 			(c.nodes.Inventory == nil || slices.ContainsFunc(c.racks, func(rack fabric.RackID) bool { return slices.Contains(member.Racks, rack) }))
 		return c.hasFollowed[member] || !isConcerned || len(c.racks) == 0
 	})
-	answers, err := askEach(ctx, c.nodes, followers, func(index int) Query[admin.Empty] {
-		return func(_ *admin.Client, ctx context.Context) (admin.Empty, error) {
-			return admin.Empty{}, c.checkFollower(ctx, followers[index])
+	answers, err := askEach(ctx, c.nodes, followers, func(index int) Query[api.Empty] {
+		return func(_ *client.Client, ctx context.Context) (api.Empty, error) {
+			return api.Empty{}, c.checkFollower(ctx, followers[index])
 		}
 	})
 	for index, answer := range answers {
@@ -271,8 +271,8 @@ func (c *drainConfirmation) checkFollowers(ctx context.Context) error {
 }
 
 func (c *drainConfirmation) checkFollower(ctx context.Context, follower *Node) error {
-	if follower.Role == admin.RoleSwitch {
-		segments, err := admin.ListRacks(c.racks...)(follower.Client, ctx)
+	if follower.Role == api.RoleSwitch {
+		segments, err := client.ListRacks(c.racks...)(follower.Client, ctx)
 		return errors.Join(err, c.checkSegments(segments))
 	}
 	// A rack process that does not answer either has no link, or learns of the drain from the link's next BFD packet.

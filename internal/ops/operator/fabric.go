@@ -8,8 +8,9 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/ops/deploy"
@@ -23,10 +24,10 @@ var ErrNotFound = errors.New("not found")
 type Node struct {
 	Name string `json:"name"`
 	// Role is empty for a socket that did not answer OpenSockets.
-	Role     admin.Role      `json:"role"`
+	Role     api.Role        `json:"role"`
 	RouterID fabric.RouterID `json:"router_id"`
 	Site     fabric.SiteID   `json:"site"`
-	Client   *admin.Client   `json:"-"`
+	Client   *client.Client  `json:"-"`
 	// Host and Racks are known only from an inventory. Racks is as in deploy.Member.
 	Host  fabric.IPv4     `json:"host,omitzero"`
 	Racks []fabric.RackID `json:"racks,omitempty"`
@@ -45,7 +46,7 @@ type Fabric struct {
 	Inventory   *deploy.Inventory
 	credentials *pki.Credentials
 	// retiredLinks holds the links that a retirement has removed from Inventory.
-	retiredLinks []admin.LinkID
+	retiredLinks []api.LinkID
 	Timeouts
 }
 
@@ -55,8 +56,8 @@ func OpenLab(timeouts Timeouts) (*Fabric, error) {
 	if err != nil {
 		return nil, err
 	}
-	roles := map[scenario.Role]admin.Role{
-		scenario.RoleReflector: admin.RoleReflector, scenario.RoleSwitch: admin.RoleSwitch, scenario.RoleRack: admin.RoleRack,
+	roles := map[scenario.Role]api.Role{
+		scenario.RoleReflector: api.RoleReflector, scenario.RoleSwitch: api.RoleSwitch, scenario.RoleRack: api.RoleRack,
 	}
 	opened := &Fabric{Lab: directory, Timeouts: timeouts}
 	for _, member := range directory.Topology.Nodes {
@@ -68,7 +69,7 @@ func OpenLab(timeouts Timeouts) (*Fabric, error) {
 }
 
 // ListNodes returns the nodes that have one of roles.
-func (f *Fabric) ListNodes(roles ...admin.Role) []*Node {
+func (f *Fabric) ListNodes(roles ...api.Role) []*Node {
 	return slices.DeleteFunc(slices.Clone(f.Nodes), func(member *Node) bool { return !slices.Contains(roles, member.Role) })
 }
 
@@ -101,7 +102,7 @@ func (f *Fabric) GetName(id fabric.RouterID) string {
 // ListRackSwitches returns the nodes that source knows as attached to any of racks, those
 // of earlier racks first.
 func (f *Fabric) ListRackSwitches(ctx context.Context, source *Node, racks ...fabric.RackID) ([]*Node, error) {
-	segments, err := AskNode(ctx, f, source, admin.ListRacks(racks...))
+	segments, err := AskNode(ctx, f, source, client.ListRacks(racks...))
 	indexes, unlisted := map[fabric.RackID]int{}, map[fabric.RouterID]*Node{}
 	for index, segment := range segments {
 		indexes[segment.Rack] = index

@@ -3,8 +3,9 @@ package operator
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/ops/deploy"
 	"bilvane.example/evpn/internal/sys/pki"
 )
@@ -21,12 +22,12 @@ func OpenInventory(inventory *deploy.Inventory, credentials *pki.Credentials, ti
 func openMember(member deploy.Member, credentials *pki.Credentials) *Node {
 	return &Node{
 		Name: member.Name, Role: member.Role, RouterID: member.RouterID, Site: member.Site, Host: member.Listen.IP, Racks: member.Racks,
-		Client: admin.NewNetworkClient(member.GetAdminEndpoint(), member.GetIdentity(), credentials), listen: member.Listen,
+		Client: client.NewTLS(client.Target{Address: member.GetAdminEndpoint(), Role: member.Role, RouterID: member.GetIdentity().RouterID}, credentials.Reload), listen: member.Listen,
 	}
 }
 
 // GetCertificateStatus describes the certificate with which the nodes are called. It is nil without an inventory.
-func (f *Fabric) GetCertificateStatus() *pki.CertificateStatus {
+func (f *Fabric) GetCertificateStatus() *api.CertificateStatus {
 	if f.credentials == nil {
 		return nil
 	}
@@ -35,5 +36,5 @@ func (f *Fabric) GetCertificateStatus() *pki.CertificateStatus {
 
 // ListRackProcesses returns the rack processes that may host rack. An inventory names at most one.
 func (f *Fabric) ListRackProcesses(rack fabric.RackID) []*Node {
-	return slices.DeleteFunc(f.ListNodes(admin.RoleRack), func(member *Node) bool { return f.Inventory != nil && !slices.Contains(member.Racks, rack) })
+	return slices.DeleteFunc(f.ListNodes(api.RoleRack), func(member *Node) bool { return f.Inventory != nil && !slices.Contains(member.Racks, rack) })
 }

@@ -4,14 +4,15 @@ import (
 	"context"
 	"fmt"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/link/bfd"
 )
 
 // linkReport is a link as one of its ends knows it. Unlike an attachment, it does not depend on a reflector.
 type linkReport struct {
-	admin.LinkID
+	api.LinkID
 	reporter  *Node
 	isWorking bool
 }
@@ -19,7 +20,7 @@ type linkReport struct {
 // listLinks asks those of targets that are switches or rack processes.
 func (f *Fabric) listLinks(ctx context.Context, targets []*Node) (reports []linkReport, err error) {
 	answers, err := askEach(ctx, f.withTimeout(f.Timeout), targets, func(index int) Query[[]linkReport] {
-		return func(_ *admin.Client, ctx context.Context) ([]linkReport, error) {
+		return func(_ *client.Client, ctx context.Context) ([]linkReport, error) {
 			return fetchLinks(ctx, targets[index])
 		}
 	})
@@ -30,9 +31,9 @@ func (f *Fabric) listLinks(ctx context.Context, targets []*Node) (reports []link
 }
 
 // ListLinkIDs returns the links in the running configuration of each of targets, in order.
-func (f *Fabric) ListLinkIDs(ctx context.Context, targets []*Node) []Answer[[]admin.LinkID] {
-	answers, _ := askEach(ctx, f, targets, func(index int) Query[[]admin.LinkID] {
-		return func(_ *admin.Client, ctx context.Context) (links []admin.LinkID, err error) {
+func (f *Fabric) ListLinkIDs(ctx context.Context, targets []*Node) []Answer[[]api.LinkID] {
+	answers, _ := askEach(ctx, f, targets, func(index int) Query[[]api.LinkID] {
+		return func(_ *client.Client, ctx context.Context) (links []api.LinkID, err error) {
 			reports, err := fetchLinks(ctx, targets[index])
 			for _, report := range reports {
 				links = append(links, report.LinkID)
@@ -45,16 +46,16 @@ func (f *Fabric) ListLinkIDs(ctx context.Context, targets []*Node) []Answer[[]ad
 
 func fetchLinks(ctx context.Context, target *Node) (reports []linkReport, err error) {
 	switch target.Role {
-	case admin.RoleRack:
+	case api.RoleRack:
 		links, err := target.Client.GetLinks(ctx)
 		for _, link := range links {
-			reports = append(reports, linkReport{admin.LinkID{Rack: link.Rack, Switch: link.Switch}, target, link.State != fabric.LinkDown.String()})
+			reports = append(reports, linkReport{api.LinkID{Rack: link.Rack, Switch: link.Switch}, target, link.State != fabric.LinkDown.String()})
 		}
 		return reports, err
-	case admin.RoleSwitch:
-		sessions, err := admin.ListBFDSessions.Call(ctx, target.Client, admin.Empty{})
+	case api.RoleSwitch:
+		sessions, err := api.ListBFDSessions.Call(ctx, target.Client, api.Empty{})
 		for _, session := range sessions {
-			link := admin.LinkID{Switch: target.RouterID}
+			link := api.LinkID{Switch: target.RouterID}
 			if _, err := fmt.Sscanf(session.Peer, "rack %d", &link.Rack); err == nil {
 				reports = append(reports, linkReport{link, target, session.State == bfd.Up.String()})
 			}

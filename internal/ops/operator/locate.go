@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 const (
@@ -25,19 +25,19 @@ var ErrIncomplete = errors.New("the list is incomplete")
 // Location is where the fabric has one address.
 type Location struct {
 	// AddressInfo is the highest version on any node that was asked.
-	node.AddressInfo
+	api.AddressInfo
 	// Changes holds the recent changes, newest first.
-	Changes []node.AddressChange `json:"changes"`
+	Changes []api.AddressChange `json:"changes"`
 	// AskedCount counts the nodes that were asked, and HolderCount those that should hold the address.
 	AskedCount  int `json:"asked"`
 	HolderCount int `json:"holders"`
 	// Disagreements holds the nodes that have another location or another owner of the IP, or did not answer.
-	Disagreements []Answer[*node.AddressInfo] `json:"disagreements"`
+	Disagreements []Answer[*api.AddressInfo] `json:"disagreements"`
 }
 
 // ParseAddress returns the filter of a MAC or IP address in vni, or in any tenant segment if vni is zero.
-func ParseAddress(text string, vni fabric.VNI) (admin.AddressFilter, error) {
-	filter := admin.AddressFilter{VNI: vni, Limit: admin.MaxListedAddresses}
+func ParseAddress(text string, vni fabric.VNI) (api.AddressFilter, error) {
+	filter := api.AddressFilter{VNI: vni, Limit: api.MaxListedAddresses}
 	if vni > fabric.MaxVNI {
 		return filter, fmt.Errorf("invalid VNI %d: expected 1 to %d", vni, fabric.MaxVNI)
 	}
@@ -55,7 +55,7 @@ func (f *Fabric) findRecords(ctx context.Context, source *Node, text string, vni
 	if err != nil {
 		return nil, err
 	}
-	records, err := AskNode(ctx, f, source, admin.ListAddresses.Bind(filter))
+	records, err := AskNode(ctx, f, source, client.Bind(api.ListAddresses, filter))
 	if err == nil && len(records) == 0 {
 		err = fmt.Errorf("address %q %w on %s", text, ErrNotFound, source.Name)
 	}
@@ -74,10 +74,10 @@ func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExha
 	filter, _ := ParseAddress(text, vni)
 	if errors.Is(err, ErrNotFound) {
 		// Another reflector may be on the other side of a partition.
-		others := slices.DeleteFunc(f.ListNodes(admin.RoleReflector), func(other *Node) bool { return other == source })
-		answers, _ := AskNodes(ctx, f, others, admin.ListAddresses.Bind(filter))
+		others := slices.DeleteFunc(f.ListNodes(api.RoleReflector), func(other *Node) bool { return other == source })
+		answers, _ := AskNodes(ctx, f, others, client.Bind(api.ListAddresses, filter))
 		isOutdated := func(record fabric.Address) bool {
-			current, _ := AskNode(ctx, f, source, admin.GetAddress.Bind(record.Key))
+			current, _ := AskNode(ctx, f, source, client.Bind(api.GetAddress, record.Key))
 			return current != nil && current.Supersedes(&record) && current.IP != record.IP
 		}
 		for index, answer := range answers {
@@ -123,7 +123,7 @@ func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExha
 func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.Address, ip fabric.IP, isExhaustive bool) (Location, error) {
 	location, answers, err := f.findNewestRecord(ctx, source, record, isExhaustive)
 	if err == nil && ip != (fabric.IP{}) {
-		filter := admin.AddressFilter{VNI: record.VNI, IP: ip, Limit: admin.MaxListedAddresses}
+		filter := api.AddressFilter{VNI: record.VNI, IP: ip, Limit: api.MaxListedAddresses}
 		views := f.askOwners(ctx, answers, filter)
 		if newest := f.findNewerOwner(ctx, views, filter, record.MAC); newest != nil {
 			location, answers, err = f.findNewestRecord(ctx, newest.node, newest.owners[0], isExhaustive)
@@ -145,7 +145,7 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 		return location, err
 	}
 	location.AskedCount = len(answers)
-	location.Disagreements = slices.DeleteFunc(answers, func(answer Answer[*node.AddressInfo]) bool {
+	location.Disagreements = slices.DeleteFunc(answers, func(answer Answer[*api.AddressInfo]) bool {
 		if answer.Result == nil {
 			return answer.Error == "" && location.IsWithdrawn()
 		}
@@ -157,14 +157,14 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 // findNewestRecord returns the highest version of record, and the version of each node that was asked.
 func (f *Fabric) findNewestRecord(
 	ctx context.Context, source *Node, record fabric.Address, isExhaustive bool,
-) (location Location, answers []Answer[*node.AddressInfo], err error) {
+) (location Location, answers []Answer[*api.AddressInfo], err error) {
 	location.Address = record
-	if source.Role == admin.RoleReflector {
-		if location.Changes, err = AskNode(ctx, f, source, admin.ListChanges.Bind(record.Key)); err != nil {
+	if source.Role == api.RoleReflector {
+		if location.Changes, err = AskNode(ctx, f, source, client.Bind(api.ListChanges, record.Key)); err != nil {
 			return location, nil, err
 		}
 	}
-	summaries, err := AskNode(ctx, f, source, admin.ListTenantSegments.Bind(admin.TenantSegmentFilter{VNI: record.VNI}))
+	summaries, err := AskNode(ctx, f, source, client.Bind(api.ListTenantSegments, api.TenantSegmentFilter{VNI: record.VNI}))
 	if err != nil || len(summaries) == 0 {
 		return location, nil, err
 	}
@@ -189,13 +189,13 @@ func (f *Fabric) findNewestRecord(
 }
 
 // listChangesOfNewest returns the changes of a reflector that has the record of location, or none. Those of a stale one would contradict it.
-func (f *Fabric) listChangesOfNewest(ctx context.Context, answers []Answer[*node.AddressInfo], location *Location) []node.AddressChange {
-	for _, reflector := range f.ListNodes(admin.RoleReflector) {
-		hasRecord := slices.ContainsFunc(answers, func(answer Answer[*node.AddressInfo]) bool {
+func (f *Fabric) listChangesOfNewest(ctx context.Context, answers []Answer[*api.AddressInfo], location *Location) []api.AddressChange {
+	for _, reflector := range f.ListNodes(api.RoleReflector) {
+		hasRecord := slices.ContainsFunc(answers, func(answer Answer[*api.AddressInfo]) bool {
 			return answer.Node == reflector.Name && answer.Result != nil && !location.Supersedes(&answer.Result.Address)
 		})
 		if hasRecord {
-			if changes, err := AskNode(ctx, f, reflector, admin.ListChanges.Bind(location.Key)); err == nil {
+			if changes, err := AskNode(ctx, f, reflector, client.Bind(api.ListChanges, location.Key)); err == nil {
 				return changes
 			}
 		}
@@ -207,7 +207,7 @@ func (f *Fabric) listChangesOfNewest(ctx context.Context, answers []Answer[*node
 // HolderCount. The switches of hostingRacks must have it. Any other may still have it, and have missed the change.
 func (f *Fabric) askHolders(
 	ctx context.Context, source *Node, location *Location, hostingRacks []fabric.RackID, isExhaustive bool,
-) ([]Answer[*node.AddressInfo], error) {
+) ([]Answer[*api.AddressInfo], error) {
 	racks := []fabric.RackID{location.Rack}
 	for _, change := range location.Changes {
 		racks = append(racks, change.Rack)
@@ -221,26 +221,26 @@ func (f *Fabric) askHolders(
 		return nil, err
 	}
 	if switches = switches[:min(len(switches), SampleSize)]; isExhaustive {
-		switches = f.ListNodes(admin.RoleSwitch)
+		switches = f.ListNodes(api.RoleSwitch)
 	}
-	reflectors := f.ListNodes(admin.RoleReflector)
+	reflectors := f.ListNodes(api.RoleReflector)
 	targets := slices.Concat(switches, reflectors)
 	isHolder, lacksTable := map[*Node]bool{}, make([]bool, len(targets))
 	for _, holder := range append(holders, reflectors...) {
 		isHolder[holder] = true
 	}
-	answers, _ := askEach(ctx, f, targets, func(index int) Query[*node.AddressInfo] {
-		return func(client *admin.Client, ctx context.Context) (*node.AddressInfo, error) {
+	answers, _ := askEach(ctx, f, targets, func(index int) Query[*api.AddressInfo] {
+		return func(client *client.Client, ctx context.Context) (*api.AddressInfo, error) {
 			info, err := client.GetAddress(ctx, location.Key)
 			if info != nil || err != nil || isHolder[targets[index]] {
 				return info, err
 			}
-			summaries, err := admin.ListTenantSegments.Call(ctx, client, admin.TenantSegmentFilter{VNI: location.VNI})
+			summaries, err := api.ListTenantSegments.Call(ctx, client, api.TenantSegmentFilter{VNI: location.VNI})
 			lacksTable[index] = err == nil && len(summaries) == 0
 			return nil, err
 		}
 	})
-	var kept []Answer[*node.AddressInfo]
+	var kept []Answer[*api.AddressInfo]
 	for index, answer := range answers {
 		if !lacksTable[index] {
 			kept, isHolder[targets[index]] = append(kept, answer), true

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 // ownerView holds the records to which one node resolves an IP.
@@ -15,7 +15,7 @@ type ownerView struct {
 	node   *Node
 	owners []fabric.Address
 	// answer is the node's version of the record that is being located.
-	answer *Answer[*node.AddressInfo]
+	answer *Answer[*api.AddressInfo]
 }
 
 func (view *ownerView) hasOwner(mac fabric.MAC) bool {
@@ -27,7 +27,7 @@ func (view *ownerView) replaceRecord(mac fabric.MAC) {
 	switch record := view.answer.Result; {
 	case view.hasOwner(mac):
 	case len(view.owners) > 0:
-		view.answer.Result = &node.AddressInfo{Address: view.owners[0]}
+		view.answer.Result = &api.AddressInfo{Address: view.owners[0]}
 	case record != nil && !record.IsWithdrawn():
 		// A tombstone has no IP, so only a live record is expected to match.
 		view.answer.Result = nil
@@ -35,7 +35,7 @@ func (view *ownerView) replaceRecord(mac fabric.MAC) {
 }
 
 // askOwners resolves the IP of filter on each node that has no error in answers. It stores a new error in answers.
-func (f *Fabric) askOwners(ctx context.Context, answers []Answer[*node.AddressInfo], filter admin.AddressFilter) (views []ownerView) {
+func (f *Fabric) askOwners(ctx context.Context, answers []Answer[*api.AddressInfo], filter api.AddressFilter) (views []ownerView) {
 	nodesByName := map[string]*Node{}
 	for _, member := range f.Nodes {
 		nodesByName[member.Name] = member
@@ -47,7 +47,7 @@ func (f *Fabric) askOwners(ctx context.Context, answers []Answer[*node.AddressIn
 			targets, answerIndexes = append(targets, nodesByName[answer.Node]), append(answerIndexes, index)
 		}
 	}
-	results, _ := AskNodes(ctx, f, targets, admin.ListAddresses.Bind(filter))
+	results, _ := AskNodes(ctx, f, targets, client.Bind(api.ListAddresses, filter))
 	for index, result := range results {
 		if answer := &answers[answerIndexes[index]]; result.Error != "" {
 			answer.Result, answer.Error = nil, result.Error
@@ -60,7 +60,7 @@ func (f *Fabric) askOwners(ctx context.Context, answers []Answer[*node.AddressIn
 
 // findNewerOwner returns the view with the newest binding of the IP in filter if its owner is not mac, and otherwise nil.
 // Of equal bindings it takes the last, since views ends with the reflectors.
-func (f *Fabric) findNewerOwner(ctx context.Context, views []ownerView, filter admin.AddressFilter, mac fabric.MAC) *ownerView {
+func (f *Fabric) findNewerOwner(ctx context.Context, views []ownerView, filter api.AddressFilter, mac fabric.MAC) *ownerView {
 	if !slices.ContainsFunc(views, func(view ownerView) bool { return !view.hasOwner(mac) }) {
 		return nil
 	}
@@ -69,7 +69,7 @@ func (f *Fabric) findNewerOwner(ctx context.Context, views []ownerView, filter a
 		targets[index] = views[index].node
 	}
 	// A node that fails here still has its owner compared.
-	results, _ := AskNodes(ctx, f, targets, admin.ListBindings.Bind(filter))
+	results, _ := AskNodes(ctx, f, targets, client.Bind(api.ListBindings, filter))
 	var newest *ownerView
 	var newestBinding *fabric.Binding
 	for index, result := range results {
@@ -103,7 +103,7 @@ func newReleasedIPError(location *Location, ip fabric.IP, views []ownerView) err
 
 // findLiveOwner returns the result of findNewestRecord for the first owner in views that still has ip, or nil.
 // It skips formerMAC. A VM's first IP has no binding, so findNewerOwner misses its reuse.
-func (f *Fabric) findLiveOwner(ctx context.Context, views []ownerView, ip fabric.IP, formerMAC fabric.MAC, isExhaustive bool) (*Location, []Answer[*node.AddressInfo]) {
+func (f *Fabric) findLiveOwner(ctx context.Context, views []ownerView, ip fabric.IP, formerMAC fabric.MAC, isExhaustive bool) (*Location, []Answer[*api.AddressInfo]) {
 	isChecked := map[fabric.MAC]bool{formerMAC: true}
 	// The reflectors are last in views, and only they have the changes.
 	for _, view := range slices.Backward(views) {

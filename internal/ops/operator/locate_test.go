@@ -10,9 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 )
 
 var (
@@ -32,49 +33,49 @@ func newBinding(t *testing.T, ip string, owner fabric.Address, sequence fabric.S
 }
 
 // addTableNode adds a node that has firstVM, secondVM and bindings. It passes each traced datagram to onTrace.
-func (f *Fabric) addTableNode(t *testing.T, name string, role admin.Role, bindings []fabric.Binding, onTrace func([]byte)) *Node {
+func (f *Fabric) addTableNode(t *testing.T, name string, role api.Role, bindings []fabric.Binding, onTrace func([]byte)) *Node {
 	return f.addNodeWithRecords(t, name, role, []fabric.Address{firstVM, secondVM}, bindings, onTrace)
 }
 
-func (f *Fabric) addNodeWithRecords(t *testing.T, name string, role admin.Role, records []fabric.Address, bindings []fabric.Binding, onTrace func([]byte)) *Node {
+func (f *Fabric) addNodeWithRecords(t *testing.T, name string, role api.Role, records []fabric.Address, bindings []fabric.Binding, onTrace func([]byte)) *Node {
 	server, path := admin.NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "node.sock")
-	listBindings := func(filter admin.AddressFilter) []fabric.Binding {
+	listBindings := func(filter api.AddressFilter) []fabric.Binding {
 		return slices.DeleteFunc(slices.Clone(bindings), func(binding fabric.Binding) bool { return binding.IP != filter.IP && binding.MAC != filter.MAC })
 	}
-	lostSessions := node.Reasons{{Kind: node.ReasonSessionDown, Peer: 1}, {Kind: node.ReasonSessionDown, Peer: 2}}
-	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) {
+	lostSessions := api.Reasons{{Kind: api.ReasonSessionDown, Peer: 1}, {Kind: api.ReasonSessionDown, Peer: 2}}
+	admin.Handle(server, api.GetStatus, func(context.Context, api.Empty) (api.Status, error) {
 		// Without a majority the source is the largest table, and not the first node to answer.
-		return admin.Status{IsServing: true, AddressCount: len(records), Reasons: lostSessions}, nil
+		return api.Status{IsServing: true, AddressCount: len(records), Reasons: lostSessions}, nil
 	})
-	admin.ListBindings.Handle(server, func(_ context.Context, filter admin.AddressFilter) ([]fabric.Binding, error) {
+	admin.Handle(server, api.ListBindings, func(_ context.Context, filter api.AddressFilter) ([]fabric.Binding, error) {
 		return listBindings(filter), nil
 	})
-	admin.ListAddresses.Handle(server, func(_ context.Context, filter admin.AddressFilter) ([]fabric.Address, error) {
+	admin.Handle(server, api.ListAddresses, func(_ context.Context, filter api.AddressFilter) ([]fabric.Address, error) {
 		if matches := listBindings(filter); len(matches) > 0 && !matches[0].IsWithdrawn() {
 			filter.MAC = matches[0].MAC
 		}
 		return slices.DeleteFunc(slices.Clone(records), func(record fabric.Address) bool { return record.MAC != filter.MAC && record.IP.ToIP() != filter.IP }), nil
 	})
-	admin.GetAddress.Handle(server, func(_ context.Context, key fabric.Key) (info *node.AddressInfo, _ error) {
+	admin.Handle(server, api.GetAddress, func(_ context.Context, key fabric.Key) (info *api.AddressInfo, _ error) {
 		if index := slices.IndexFunc(records, func(record fabric.Address) bool { return record.Key == key }); index >= 0 {
-			info = &node.AddressInfo{Address: records[index]}
+			info = &api.AddressInfo{Address: records[index]}
 		}
 		return info, nil
 	})
-	admin.ListChanges.Handle(server, func(context.Context, fabric.Key) ([]node.AddressChange, error) { return nil, nil })
-	admin.GetEthernetSegments.Handle(server, func(context.Context, admin.RackFilter) ([]node.EthernetSegmentInfo, error) { return nil, nil })
-	admin.ListTenantSegments.Handle(server, func(context.Context, admin.TenantSegmentFilter) ([]admin.TenantSegment, error) {
-		return []admin.TenantSegment{{VNI: 1}}, nil
+	admin.Handle(server, api.ListChanges, func(context.Context, fabric.Key) ([]api.AddressChange, error) { return nil, nil })
+	admin.Handle(server, api.GetEthernetSegments, func(context.Context, api.RackFilter) ([]api.EthernetSegmentInfo, error) { return nil, nil })
+	admin.Handle(server, api.ListTenantSegments, func(context.Context, api.TenantSegmentFilter) ([]api.TenantSegment, error) {
+		return []api.TenantSegment{{VNI: 1}}, nil
 	})
-	admin.TracePacket.Handle(server, func(_ context.Context, request admin.TraceRequest) (node.TraceStep, error) {
+	admin.Handle(server, api.TracePacket, func(_ context.Context, request api.TraceRequest) (api.TraceStep, error) {
 		onTrace(request.Datagram)
-		return node.TraceStep{}, nil
+		return api.TraceStep{}, nil
 	})
 	if err := server.Start(path); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = server.Close() })
-	f.Nodes = append(f.Nodes, &Node{Name: name, Role: role, RouterID: fabric.RouterID(len(f.Nodes) + 1), Client: admin.NewClient(path)})
+	f.Nodes = append(f.Nodes, &Node{Name: name, Role: role, RouterID: fabric.RouterID(len(f.Nodes) + 1), Client: client.NewUnix(path)})
 	return f.Nodes[len(f.Nodes)-1]
 }
 
@@ -94,8 +95,8 @@ func TestLocateComparesOwnersOfIP(t *testing.T) {
 		"no binding":        {nil, firstVM, []string{"leaf-1"}},
 	} {
 		f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
-		f.addTableNode(t, "rr-1", admin.RoleReflector, []fabric.Binding{newBinding(t, ip, firstVM, 2)}, nil)
-		f.addTableNode(t, "leaf-1", admin.RoleSwitch, test.switchBindings, nil)
+		f.addTableNode(t, "rr-1", api.RoleReflector, []fabric.Binding{newBinding(t, ip, firstVM, 2)}, nil)
+		f.addTableNode(t, "leaf-1", api.RoleSwitch, test.switchBindings, nil)
 		locations, err := f.Locate(t.Context(), ip, 0, true)
 		if err != nil || len(locations) != 1 {
 			t.Fatalf("%s: Locate = %+v, %v", name, locations, err)
@@ -117,8 +118,8 @@ func TestLocateFindsVMThatSourceLacks(t *testing.T) {
 	f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
 	// rr-1 is the source, because it has the most addresses.
 	stale := []fabric.Address{firstVM, {Key: fabric.Key{VNI: 1, MAC: 8}, IP: 8}, {Key: fabric.Key{VNI: 1, MAC: 9}, IP: 9}}
-	f.addNodeWithRecords(t, "rr-1", admin.RoleReflector, stale, nil, nil)
-	f.addNodeWithRecords(t, "rr-2", admin.RoleReflector, []fabric.Address{successor, deleted}, nil, nil)
+	f.addNodeWithRecords(t, "rr-1", api.RoleReflector, stale, nil, nil)
+	f.addNodeWithRecords(t, "rr-2", api.RoleReflector, []fabric.Address{successor, deleted}, nil, nil)
 	for _, text := range []string{"10.0.0.1", successor.MAC.String()} {
 		locations, err := f.Locate(t.Context(), text, 0, true)
 		if err != nil || locations[0].Address != successor || len(locations[0].Disagreements) != 1 || locations[0].Disagreements[0].Node != "rr-1" {
@@ -133,8 +134,8 @@ func TestLocateFindsNoFormerOwnerOnStaleSource(t *testing.T) {
 	for _, current := range [][]fabric.Address{{renumbered}, {renumbered, successor}} {
 		f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
 		stale := []fabric.Address{firstVM, {Key: fabric.Key{VNI: 1, MAC: 8}, IP: 8}, {Key: fabric.Key{VNI: 1, MAC: 9}, IP: 9}}
-		f.addNodeWithRecords(t, "rr-1", admin.RoleReflector, stale, nil, nil)
-		f.addNodeWithRecords(t, "rr-2", admin.RoleReflector, current, nil, nil)
+		f.addNodeWithRecords(t, "rr-1", api.RoleReflector, stale, nil, nil)
+		f.addNodeWithRecords(t, "rr-2", api.RoleReflector, current, nil, nil)
 		locations, err := f.Locate(t.Context(), "10.0.0.1", 0, true)
 		if len(current) == 1 && (len(locations) > 0 || !errors.Is(err, ErrNotFound) || !strings.HasSuffix(err.Error(), ": rr-1")) {
 			t.Errorf("Locate = %+v, %v, expected ErrNotFound with the name rr-1", locations, err)

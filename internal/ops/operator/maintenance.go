@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 // ErrRefused is in the error of a change that would harm the fabric.
@@ -29,7 +30,7 @@ type Duplicate struct {
 // ListDuplicates asks every switch, since no other node detects duplicates. With an error the list
 // holds what the other switches answered, and is nil if none did.
 func (f *Fabric) ListDuplicates(ctx context.Context) ([]Duplicate, error) {
-	answers, _ := AskNodes(ctx, f, f.ListNodes(admin.RoleSwitch, ""), admin.ListDuplicates.Bind(admin.Empty{}))
+	answers, _ := AskNodes(ctx, f, f.ListNodes(api.RoleSwitch, ""), client.Bind(api.ListDuplicates, api.Empty{}))
 	if err := RequireAnyAnswer(answers); err != nil {
 		return nil, err
 	}
@@ -77,8 +78,8 @@ func (f *Fabric) FreezeDuplicate(ctx context.Context, key fabric.Key, keptRack f
 	if err != nil {
 		return nil, err
 	}
-	request := admin.FreezeRequest{Key: duplicate.Key, Racks: duplicate.Racks, KeptRack: keptRack}
-	if _, err := AskNodes(ctx, f, switches, admin.FreezeAddress.Bind(request)); err != nil {
+	request := api.FreezeRequest{Key: duplicate.Key, Racks: duplicate.Racks, KeptRack: keptRack}
+	if _, err := AskNodes(ctx, f, switches, client.Bind(api.FreezeAddress, request)); err != nil {
 		return nil, fmt.Errorf("not every switch of the racks %v applied the change: %w", duplicate.Racks, err)
 	}
 	duplicate.KeptRack = keptRack

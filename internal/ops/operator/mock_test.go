@@ -9,14 +9,16 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/ops/deploy"
 )
 
 // handleConstant makes server answer every request of operation with result.
-func handleConstant[Request, Result any](server *admin.Server, operation admin.Operation[Request, Result], result Result) {
-	operation.Handle(server, func(context.Context, Request) (Result, error) { return result, nil })
+func handleConstant[Request, Result any](server *admin.Server, operation api.Operation[Request, Result], result Result) {
+	admin.Handle(server, operation, func(context.Context, Request) (Result, error) { return result, nil })
 }
 
 // expectRefusal requires ErrRefused in err if isRefused, and otherwise no error.
@@ -27,19 +29,19 @@ func expectRefusal(t *testing.T, testCase any, err error, isRefused bool) {
 	}
 }
 
-func (f *Fabric) addMockNode(t *testing.T, name string, role admin.Role, getStatus func() admin.Status, register func(*admin.Server)) *Node {
+func (f *Fabric) addMockNode(t *testing.T, name string, role api.Role, getStatus func() api.Status, register func(*admin.Server)) *Node {
 	server, path := admin.NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "node.sock")
-	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) { return getStatus(), nil })
+	admin.Handle(server, api.GetStatus, func(context.Context, api.Empty) (api.Status, error) { return getStatus(), nil })
 	register(server)
 	if err := server.Start(path); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = server.Close() })
-	f.Nodes = append(f.Nodes, &Node{Name: name, Role: role, RouterID: fabric.RouterID(len(f.Nodes) + 1), Client: admin.NewClient(path)})
+	f.Nodes = append(f.Nodes, &Node{Name: name, Role: role, RouterID: fabric.RouterID(len(f.Nodes) + 1), Client: client.NewUnix(path)})
 	return f.Nodes[len(f.Nodes)-1]
 }
 
-func getSettledStatus() admin.Status { return admin.Status{IsServing: true, IsSettled: true} }
+func getSettledStatus() api.Status { return api.Status{IsServing: true, IsSettled: true} }
 
 // newInventoryFabric has mockInventory, and no node yet.
 func newInventoryFabric(t *testing.T) *Fabric {

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/client"
 )
 
 const (
@@ -34,7 +34,7 @@ type Timeouts struct {
 }
 
 // Query is one request to a node.
-type Query[Result any] = func(*admin.Client, context.Context) (Result, error)
+type Query[Result any] = func(*client.Client, context.Context) (Result, error)
 
 // Answer is one node's result or error.
 type Answer[Result any] struct {

@@ -11,35 +11,36 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/sys/pki"
 )
 
 // addReflector adds a node that answers with status after delay.
-func (f *Fabric) addReflector(t *testing.T, delay time.Duration, status admin.Status) {
+func (f *Fabric) addReflector(t *testing.T, delay time.Duration, status api.Status) {
 	server, path := admin.NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "node.sock")
-	admin.GetStatus.Handle(server, func(ctx context.Context, _ admin.Empty) (admin.Status, error) { return status, sleepFor(ctx, delay) })
+	admin.Handle(server, api.GetStatus, func(ctx context.Context, _ api.Empty) (api.Status, error) { return status, sleepFor(ctx, delay) })
 	if err := server.Start(path); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = server.Close() })
 	number := len(f.Nodes) + 1
-	f.Nodes = append(f.Nodes, &Node{Name: fmt.Sprint("rr-", number), Role: admin.RoleReflector, RouterID: fabric.RouterID(number), Client: admin.NewClient(path)})
+	f.Nodes = append(f.Nodes, &Node{Name: fmt.Sprint("rr-", number), Role: api.RoleReflector, RouterID: fabric.RouterID(number), Client: client.NewUnix(path)})
 }
 
-func newServingStatus(addressCount int, lostPeers ...fabric.RouterID) admin.Status {
-	status := admin.Status{IsServing: true, AddressCount: addressCount}
+func newServingStatus(addressCount int, lostPeers ...fabric.RouterID) api.Status {
+	status := api.Status{IsServing: true, AddressCount: addressCount}
 	for _, peer := range lostPeers {
-		status.Reasons = append(status.Reasons, node.Reason{Kind: node.ReasonSessionDown, Peer: peer})
+		status.Reasons = append(status.Reasons, api.Reason{Kind: api.ReasonSessionDown, Peer: peer})
 	}
 	return status
 }
 
 func TestReflectorThatIsNotAdmittedIsNoSource(t *testing.T) {
-	for name, established := range map[string][]admin.Status{
+	for name, established := range map[string][]api.Status{
 		"the others are a majority": {newServingStatus(9), newServingStatus(9)},
 		"no majority":               {newServingStatus(9, 3), {}},
 	} {
@@ -71,16 +72,16 @@ func TestUnreachableMajorityHoldsUpNoQuery(t *testing.T) {
 		t.Fatal(issueErr, openErr, listenErr)
 	}
 	defer listener.Close()
-	silent := admin.NewNetworkClient(fabric.Endpoint{IP: 127<<24 | 1, Port: listener.Addr().(*net.TCPAddr).AddrPort().Port()}, node.Identity{}, credentials)
+	silent := client.NewTLS(client.Target{Address: fabric.Endpoint{IP: 127<<24 | 1, Port: listener.Addr().(*net.TCPAddr).AddrPort().Port()}}, credentials.Reload)
 	f := &Fabric{Timeouts: Timeouts{Timeout: time.Hour, StragglerTimeout: 200 * time.Millisecond}}
 	for index := range 2 * maxConcurrentQueries {
 		f.Nodes = append(f.Nodes, &Node{Name: fmt.Sprint("leaf-", index), Client: silent})
 	}
 	// A node that has the request may take longer while most others have not answered.
-	f.addReflector(t, 2*f.StragglerTimeout, admin.Status{IsServing: true})
+	f.addReflector(t, 2*f.StragglerTimeout, api.Status{IsServing: true})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	answers, _ := AskNodes(ctx, f, f.Nodes, (*admin.Client).GetStatus)
+	answers, _ := AskNodes(ctx, f, f.Nodes, (*client.Client).GetStatus)
 	if last := answers[len(answers)-1]; !last.Result.IsServing {
 		t.Errorf("the reachable node has the answer %+v", last)
 	}

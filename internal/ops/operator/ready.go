@@ -5,21 +5,22 @@ import (
 	"fmt"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 )
 
 // readinessPollInterval is longer than pollInterval, because each round makes a TLS handshake per node.
 const readinessPollInterval = 200 * time.Millisecond
 
 // WaitUntilReady returns nil once each of targets has been ready. Once ctx has ended it returns the others, with the reason of the first.
-func (f *Fabric) WaitUntilReady(ctx context.Context, targets []*Node, required admin.Readiness) (reason error) {
+func (f *Fabric) WaitUntilReady(ctx context.Context, targets []*Node, required client.Readiness) (reason error) {
 	for {
-		answers, firstErr := AskNodes(ctx, f, targets, func(client *admin.Client, ctx context.Context) (admin.Empty, error) {
+		answers, firstErr := AskNodes(ctx, f, targets, func(client *client.Client, ctx context.Context) (api.Empty, error) {
 			status, err := client.GetStatus(ctx)
 			if err == nil {
 				err = status.CheckReadiness(required.MustSettle)
 			}
-			return admin.Empty{}, err
+			return api.Empty{}, err
 		})
 		if firstErr == nil {
 			return nil

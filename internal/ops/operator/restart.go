@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 // Restart describes a rolling restart.
@@ -50,7 +50,7 @@ func (f *Fabric) PlanRestart(ctx context.Context, targets []*Node, restart Resta
 		return nil, err
 	}
 	targets, plan.Skipped = plan.survey.splitNodes(targets)
-	switches := slices.DeleteFunc(slices.Clone(targets), func(target *Node) bool { return target.Role != admin.RoleSwitch })
+	switches := slices.DeleteFunc(slices.Clone(targets), func(target *Node) bool { return target.Role != api.RoleSwitch })
 	if len(switches) > 0 && plan.survey.source == nil {
 		// A switch that restarts needs a reflector for its table.
 		return nil, plan.survey.sourceErr
@@ -72,11 +72,11 @@ func groupBatches(targets []*Node, links []linkReport, batchSize int) [][]*Node 
 		}
 		rackSwitches[link.Rack] = append(rackSwitches[link.Rack], link.Switch)
 	}
-	byRole := map[admin.Role][][]*Node{}
+	byRole := map[api.Role][][]*Node{}
 	for _, target := range targets {
 		batches := byRole[target.Role]
 		index := slices.IndexFunc(batches, func(batch []*Node) bool {
-			return target.Role != admin.RoleReflector && len(batch) < batchSize && !slices.ContainsFunc(batch, func(other *Node) bool {
+			return target.Role != api.RoleReflector && len(batch) < batchSize && !slices.ContainsFunc(batch, func(other *Node) bool {
 				return other == target || areSiblings[[2]fabric.RouterID{target.RouterID, other.RouterID}]
 			})
 		})
@@ -86,7 +86,7 @@ func groupBatches(targets []*Node, links []linkReport, batchSize int) [][]*Node 
 		batches[index] = append(batches[index], target)
 		byRole[target.Role] = batches
 	}
-	return slices.Concat(byRole[admin.RoleReflector], byRole[admin.RoleSwitch], byRole[admin.RoleRack])
+	return slices.Concat(byRole[api.RoleReflector], byRole[api.RoleSwitch], byRole[api.RoleRack])
 }
 
 // EndInterruptedDrains precedes the first batch. It ends the drains that an earlier restart has left on the nodes
@@ -140,17 +140,17 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 	if err := plan.requireValidCertificates(ctx, target); err != nil {
 		return err
 	}
-	if target.Role == admin.RoleRack {
+	if target.Role == api.RoleRack {
 		// The winner of a duplicate may be its loser after the restart.
-		return plan.replaceProcess(ctx, target, func(reason node.Reason) bool {
-			return reason.Kind == node.ReasonVMsDuplicate || damage.contains(reason)
+		return plan.replaceProcess(ctx, target, func(reason api.Reason) bool {
+			return reason.Kind == api.ReasonVMsDuplicate || damage.contains(reason)
 		})
 	}
 	speakers, err := plan.nodes.listSpeakers(ctx, target, false)
 	if err != nil {
 		return err
 	}
-	isTolerated := func(reason node.Reason) bool { return isDrainReason(reason) || damage.contains(reason) }
+	isTolerated := func(reason api.Reason) bool { return isDrainReason(reason) || damage.contains(reason) }
 	remaining := damage
 	defer func() {
 		if hasDrain(remaining) {
@@ -163,7 +163,7 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 		// The new process restores the drain, so it takes no traffic until its sessions are back.
 		err = plan.replaceProcess(ctx, target, isTolerated)
 	}
-	if !damage.contains(node.Reason{Kind: node.ReasonDrained}) {
+	if !damage.contains(api.Reason{Kind: api.ReasonDrained}) {
 		// After a failure the old process may still run.
 		if undoErr := plan.nodes.undoDrain(ctx, target, fabric.NoRack, true); undoErr != nil {
 			// Without ErrRefused, the node counts as failed instead of skipped.
@@ -184,31 +184,31 @@ func (plan *RollingRestart) drainNode(ctx context.Context, target *Node) error {
 	feedTimeout := plan.SettleTimeout
 	if plan.IsForced {
 		feedTimeout = plan.nodes.Timeout
-	} else if target.Role == admin.RoleReflector {
+	} else if target.Role == api.RoleReflector {
 		if err := plan.requireOtherReflectors(ctx, target); err != nil {
 			return err
 		}
 	}
-	_, err := plan.survey.withoutSilent(plan.nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.IsForced, IsTemporary: true}, feedTimeout)
+	_, err := plan.survey.withoutSilent(plan.nodes).Drain(ctx, target, api.DrainRequest{IsDrained: true, IsForced: plan.IsForced, IsTemporary: true}, feedTimeout)
 	return err
 }
 
 // requireOtherReflectors refuses at once a drain that could only time out, because the other reflectors of
 // one of target's switches are dead.
 func (plan *RollingRestart) requireOtherReflectors(ctx context.Context, target *Node) error {
-	peers, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetPeers)
+	peers, err := AskNode(ctx, plan.nodes, target, (*client.Client).GetPeers)
 	if err != nil {
 		return err
 	}
 	var switches []*Node
 	for _, peer := range peers {
-		if member := plan.nodes.FindRouter(peer.RouterID); member != nil && member.Role == admin.RoleSwitch && isConnected(peer) {
+		if member := plan.nodes.FindRouter(peer.RouterID); member != nil && member.Role == api.RoleSwitch && isConnected(peer) {
 			switches = append(switches, member)
 		}
 	}
-	answers, _ := AskNodes(ctx, plan.nodes, switches, (*admin.Client).GetPeers)
+	answers, _ := AskNodes(ctx, plan.nodes, switches, (*client.Client).GetPeers)
 	for _, answer := range answers {
-		if answer.Error == "" && !slices.ContainsFunc(answer.Result, func(peer node.PeerInfo) bool {
+		if answer.Error == "" && !slices.ContainsFunc(answer.Result, func(peer api.PeerInfo) bool {
 			return peer.RouterID != target.RouterID && (isConnected(peer) || plan.survey.liveRouters[peer.RouterID])
 		}) {
 			return newLastReflectorError(answer.Node, target)
@@ -217,15 +217,15 @@ func (plan *RollingRestart) requireOtherReflectors(ctx context.Context, target *
 	return nil
 }
 
-func isConnected(peer node.PeerInfo) bool { return peer.State != "connecting" }
+func isConnected(peer api.PeerInfo) bool { return peer.State != "connecting" }
 
 // replaceProcess returns once the new process has no reason to be unsettled but those that isTolerated accepts.
-func (plan *RollingRestart) replaceProcess(ctx context.Context, target *Node, isTolerated func(node.Reason) bool) (err error) {
+func (plan *RollingRestart) replaceProcess(ctx context.Context, target *Node, isTolerated func(api.Reason) bool) (err error) {
 	stoppedAt := time.Now()
 	if plan.RestartNode != nil {
 		err = plan.RestartNode(ctx, target)
 	} else {
-		_, err = AskNode(ctx, plan.nodes.withTimeout(plan.SettleTimeout), target, admin.RestartProcess.Bind(admin.Empty{}))
+		_, err = AskNode(ctx, plan.nodes.withTimeout(plan.SettleTimeout), target, client.Bind(api.RestartProcess, api.Empty{}))
 	}
 	if err == nil {
 		_, err = plan.waitForReasons(ctx, target, plan.SettleTimeout, stoppedAt, isTolerated)
@@ -234,24 +234,24 @@ func (plan *RollingRestart) replaceProcess(ctx context.Context, target *Node, is
 }
 
 // damage holds the reasons for which a node was not settled before its restart, and may be so afterwards.
-type damage []node.Reason
+type damage []api.Reason
 
 // contains also matches another state of the same session, since a dead peer's changes with time.
-func (known damage) contains(reason node.Reason) bool {
-	return slices.ContainsFunc(known, func(other node.Reason) bool {
+func (known damage) contains(reason api.Reason) bool {
+	return slices.ContainsFunc(known, func(other api.Reason) bool {
 		return other.Peer == reason.Peer && other.Rack == reason.Rack && (other.Kind == reason.Kind || isLostSession(other) && isLostSession(reason))
 	})
 }
 
-func isLostSession(reason node.Reason) bool {
-	return reason.Kind == node.ReasonSessionDown || reason.Kind == node.ReasonSessionSuspended || reason.Kind == node.ReasonSourceSkipped
+func isLostSession(reason api.Reason) bool {
+	return reason.Kind == api.ReasonSessionDown || reason.Kind == api.ReasonSessionSuspended || reason.Kind == api.ReasonSourceSkipped
 }
 
 // isLasting reports whether reason ends only with a repair, so that there is no point in waiting for that.
-func (survey *Survey) isLasting(reason node.Reason) bool {
-	return isLostSession(reason) && !survey.liveRouters[reason.Peer] || slices.Contains([]node.ReasonKind{
-		node.ReasonDrained, node.ReasonLinkDrained, node.ReasonLinkDown, node.ReasonLinkSlow, node.ReasonLinkStandby,
-		node.ReasonRackUnattached, node.ReasonDiskFailing, node.ReasonVMsRefused, node.ReasonVMsDuplicate, node.ReasonDevicesFailed,
+func (survey *Survey) isLasting(reason api.Reason) bool {
+	return isLostSession(reason) && !survey.liveRouters[reason.Peer] || slices.Contains([]api.ReasonKind{
+		api.ReasonDrained, api.ReasonLinkDrained, api.ReasonLinkDown, api.ReasonLinkSlow, api.ReasonLinkStandby,
+		api.ReasonRackUnattached, api.ReasonDiskFailing, api.ReasonVMsRefused, api.ReasonVMsDuplicate, api.ReasonDevicesFailed,
 	}, reason.Kind)
 }
 
@@ -264,15 +264,15 @@ func (plan *RollingRestart) waitUntilStable(ctx context.Context, target *Node) (
 	if reasons, err := plan.waitForReasons(ctx, target, plan.nodes.Timeout, time.Time{}, plan.survey.isLasting); err == nil {
 		return reasons, nil
 	}
-	return plan.waitForReasons(ctx, target, plan.nodes.Timeout, time.Time{}, func(node.Reason) bool { return true })
+	return plan.waitForReasons(ctx, target, plan.nodes.Timeout, time.Time{}, func(api.Reason) bool { return true })
 }
 
 // waitForReasons waits for a process of target that started after startedAfter, and each of whose reasons isTolerated accepts.
 func (plan *RollingRestart) waitForReasons(
-	ctx context.Context, target *Node, timeout time.Duration, startedAfter time.Time, isTolerated func(node.Reason) bool,
+	ctx context.Context, target *Node, timeout time.Duration, startedAfter time.Time, isTolerated func(api.Reason) bool,
 ) (reasons damage, err error) {
 	err = waitUntil(ctx, timeout, func(ctx context.Context) error {
-		status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
+		status, err := AskNode(ctx, plan.nodes, target, (*client.Client).GetStatus)
 		reasons = damage(status.Reasons)
 		remaining := slices.DeleteFunc(slices.Clone(status.Reasons), isTolerated)
 		switch {

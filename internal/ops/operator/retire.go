@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/ops/deploy"
 )
 
@@ -19,7 +19,7 @@ type Retirement struct {
 	Nodes []string        `json:"nodes"`
 	Racks []fabric.RackID `json:"racks"`
 	// RetireResult holds the highest counts of any reflector.
-	admin.RetireResult
+	api.RetireResult
 	// Remaining is the fabric without them. It is nil without an inventory.
 	Remaining *Fabric `json:"-"`
 
@@ -29,7 +29,7 @@ type Retirement struct {
 	// routers has the switches and the reflectors.
 	routers []*Node
 	// links holds those of the retired switches and racks. Reflectors store none, so they may have forgotten them.
-	links []admin.LinkID
+	links []api.LinkID
 }
 
 // PlanRetirement checks that racks and the nodes in names are dead, and changes nothing. A rack process
@@ -64,7 +64,7 @@ func (f *Fabric) PlanRetirement(ctx context.Context, names []string, racks []fab
 			return nil, err
 		}
 	}
-	if (f.Inventory == nil || plan.Remaining.Inventory == f.Inventory) && plan.RetireResult == (admin.RetireResult{}) {
+	if (f.Inventory == nil || plan.Remaining.Inventory == f.Inventory) && plan.RetireResult == (api.RetireResult{}) {
 		return nil, fmt.Errorf("records to retire %w: the reflectors have no address or unreachable link of them", ErrNotFound)
 	}
 	return plan, nil
@@ -76,7 +76,7 @@ func (plan *Retirement) openRemaining(removal deploy.Removal) (*Fabric, error) {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	remaining := OpenInventory(inventory, plan.nodes.credentials, plan.nodes.Timeouts)
-	remaining.retiredLinks = slices.DeleteFunc(slices.Clone(plan.links), func(link admin.LinkID) bool {
+	remaining.retiredLinks = slices.DeleteFunc(slices.Clone(plan.links), func(link api.LinkID) bool {
 		member := plan.nodes.FindRouter(link.Switch)
 		return member == nil || !slices.Contains(member.Racks, link.Rack)
 	})
@@ -93,7 +93,7 @@ func (plan *Retirement) NeedsRecovery() bool {
 // A switch refuses to drop a rack that has addresses.
 func (plan *Retirement) OpenWithoutRouters() (*Fabric, error) {
 	removal := deploy.Removal{Racks: slices.DeleteFunc(slices.Clone(plan.Racks), func(rack fabric.RackID) bool {
-		return slices.ContainsFunc(plan.Remaining.ListNodes(admin.RoleSwitch), func(member *Node) bool {
+		return slices.ContainsFunc(plan.Remaining.ListNodes(api.RoleSwitch), func(member *Node) bool {
 			return slices.Contains(plan.nodes.FindRouter(member.RouterID).Racks, rack)
 		})
 	})}
@@ -113,7 +113,7 @@ func (plan *Retirement) RecoverReflectors(ctx context.Context, timeout time.Dura
 		return err
 	}
 	reflectors := *plan.Remaining
-	reflectors.Nodes = reflectors.ListNodes(admin.RoleReflector)
+	reflectors.Nodes = reflectors.ListNodes(api.RoleReflector)
 	return waitUntil(ctx, timeout, func(ctx context.Context) error {
 		survey := reflectors.SurveyForQuery(ctx)
 		if len(survey.servingReflectors) > 0 {
@@ -126,7 +126,7 @@ func (plan *Retirement) RecoverReflectors(ctx context.Context, timeout time.Dura
 func (plan *Retirement) addNode(name string) error {
 	target, err := plan.nodes.FindNode(name)
 	if err != nil {
-		target = &Node{Name: name, Role: admin.RoleSwitch}
+		target = &Node{Name: name, Role: api.RoleSwitch}
 		if target.RouterID.UnmarshalText([]byte(name)) != nil {
 			return err
 		}
@@ -135,11 +135,11 @@ func (plan *Retirement) addNode(name string) error {
 	}
 	plan.Nodes = append(plan.Nodes, target.Name)
 	switch {
-	case target.Role == admin.RoleSwitch:
+	case target.Role == api.RoleSwitch:
 		plan.switches, plan.routers = append(plan.switches, target.RouterID), append(plan.routers, target)
 	case plan.nodes.Inventory == nil:
 		return fmt.Errorf("%s needs --inventory; without it, give the router ID of a switch or --rack", target.Name)
-	case target.Role == admin.RoleRack:
+	case target.Role == api.RoleRack:
 		plan.Racks = append(plan.Racks, target.Racks...)
 	default:
 		plan.routers = append(plan.routers, target)
@@ -147,31 +147,31 @@ func (plan *Retirement) addNode(name string) error {
 	return nil
 }
 
-func (plan *Retirement) isRetiredLink(link admin.LinkID) bool {
+func (plan *Retirement) isRetiredLink(link api.LinkID) bool {
 	return slices.Contains(plan.Racks, link.Rack) || slices.Contains(plan.switches, link.Switch)
 }
 
 // findLinks takes the links from the inventory, and from a switch.
 func (plan *Retirement) findLinks(ctx context.Context) (err error) {
-	var segments []node.EthernetSegmentInfo
+	var segments []api.EthernetSegmentInfo
 	if plan.survey.oldestSwitch != nil {
-		segments, err = AskNode(ctx, plan.nodes, plan.survey.oldestSwitch, admin.ListRacks())
+		segments, err = AskNode(ctx, plan.nodes, plan.survey.oldestSwitch, client.ListRacks())
 	}
 	links := listMemberLinks(segments)
-	for _, member := range plan.nodes.ListNodes(admin.RoleSwitch) {
+	for _, member := range plan.nodes.ListNodes(api.RoleSwitch) {
 		for _, rack := range member.Racks {
-			links[admin.LinkID{Rack: rack, Switch: member.RouterID}] = true
+			links[api.LinkID{Rack: rack, Switch: member.RouterID}] = true
 		}
 	}
-	plan.links = slices.DeleteFunc(slices.Collect(maps.Keys(links)), func(link admin.LinkID) bool { return !plan.isRetiredLink(link) })
+	plan.links = slices.DeleteFunc(slices.Collect(maps.Keys(links)), func(link api.LinkID) bool { return !plan.isRetiredLink(link) })
 	return err
 }
 
-func listMemberLinks(segments []node.EthernetSegmentInfo) map[admin.LinkID]bool {
-	links := map[admin.LinkID]bool{}
+func listMemberLinks(segments []api.EthernetSegmentInfo) map[api.LinkID]bool {
+	links := map[api.LinkID]bool{}
 	for _, segment := range segments {
 		for _, member := range segment.Members {
-			links[admin.LinkID{Rack: segment.Rack, Switch: member.Switch}] = true
+			links[api.LinkID{Rack: segment.Rack, Switch: member.Switch}] = true
 		}
 	}
 	return links
@@ -182,8 +182,8 @@ func (plan *Retirement) requireNoSession(ctx context.Context, live []*Node) erro
 	if len(plan.routers) == 0 {
 		return nil
 	}
-	routers := slices.DeleteFunc(slices.Clone(live), func(member *Node) bool { return member.Role == admin.RoleRack })
-	answers, err := AskNodes(ctx, plan.nodes.withTimeout(plan.nodes.Timeout), routers, (*admin.Client).GetPeers)
+	routers := slices.DeleteFunc(slices.Clone(live), func(member *Node) bool { return member.Role == api.RoleRack })
+	answers, err := AskNodes(ctx, plan.nodes.withTimeout(plan.nodes.Timeout), routers, (*client.Client).GetPeers)
 	for _, answer := range answers {
 		for _, peer := range answer.Result {
 			if index := slices.IndexFunc(plan.routers, func(router *Node) bool { return router.RouterID == peer.RouterID }); index >= 0 && peer.IsConnected() {
@@ -205,7 +205,7 @@ func (plan *Retirement) requireNoWorkingLink(ctx context.Context, live []*Node) 
 	}
 	for _, host := range live {
 		isKept := func(rack fabric.RackID) bool { return !slices.Contains(plan.Racks, rack) }
-		if host.Role == admin.RoleRack && len(host.Racks) > 0 && !slices.ContainsFunc(host.Racks, isKept) {
+		if host.Role == api.RoleRack && len(host.Racks) > 0 && !slices.ContainsFunc(host.Racks, isKept) {
 			return fmt.Errorf("%w: %s answers, and would leave the inventory with its last rack; stop it first", ErrRefused, host.Name)
 		}
 	}
@@ -216,14 +216,14 @@ func (plan *Retirement) requireNoWorkingLink(ctx context.Context, live []*Node) 
 // since they may be on different sides of a partition.
 func (plan *Retirement) askReflectors(ctx context.Context, isDryRun bool) error {
 	for _, target := range plan.survey.servingReflectors {
-		segments, err := AskNode(ctx, plan.nodes, target, admin.ListRacks())
+		segments, err := AskNode(ctx, plan.nodes, target, client.ListRacks())
 		if err != nil {
 			return err
 		}
 		isKnown := listMemberLinks(segments)
-		request := admin.RetireRequest{Racks: plan.Racks, Switches: plan.switches, IsDryRun: isDryRun}
-		request.Links = slices.DeleteFunc(slices.Clone(plan.links), func(link admin.LinkID) bool { return isKnown[link] })
-		counts, err := AskNode(ctx, plan.nodes, target, admin.Retire.Bind(request))
+		request := api.RetireRequest{Racks: plan.Racks, Switches: plan.switches, IsDryRun: isDryRun}
+		request.Links = slices.DeleteFunc(slices.Clone(plan.links), func(link api.LinkID) bool { return isKnown[link] })
+		counts, err := AskNode(ctx, plan.nodes, target, client.Bind(api.Retire, request))
 		if err != nil {
 			return markRefusal(err)
 		}
@@ -234,7 +234,7 @@ func (plan *Retirement) askReflectors(ctx context.Context, isDryRun bool) error 
 
 // markRefusal adds ErrRefused to an error that is a node's own answer.
 func markRefusal(err error) error {
-	if admin.IsRefusal(err) {
+	if client.IsRefusal(err) {
 		return fmt.Errorf("%w by %w", ErrRefused, err)
 	}
 	return err
@@ -255,7 +255,7 @@ func (plan *Retirement) SaveInventory() error {
 
 // ForgetAddress withdraws the one live record of the MAC or IP address in text, in vni or in any tenant
 // segment if vni is zero, and returns it. The answers are those of the reflectors.
-func (f *Fabric) ForgetAddress(ctx context.Context, text string, vni fabric.VNI) (fabric.Address, []Answer[admin.Empty], error) {
+func (f *Fabric) ForgetAddress(ctx context.Context, text string, vni fabric.VNI) (fabric.Address, []Answer[api.Empty], error) {
 	source, err := f.SelectSource(ctx)
 	if err != nil {
 		return fabric.Address{}, nil, err
@@ -264,16 +264,16 @@ func (f *Fabric) ForgetAddress(ctx context.Context, text string, vni fabric.VNI)
 	if err != nil {
 		return record, nil, err
 	}
-	query := admin.ForgetAddress.Bind(admin.ForgetRequest{Key: record.Key, Sequence: record.Sequence})
+	query := client.Bind(api.ForgetAddress, api.ForgetRequest{Key: record.Key, Sequence: record.Sequence})
 	if _, err := AskNode(ctx, f, source, query); err != nil {
 		return record, nil, markRefusal(err)
 	}
 	// The others may be on another side of a partition. One that refuses has already learned the VM again.
-	answers, _ := AskNodes(ctx, f, f.ListNodes(admin.RoleReflector), func(client *admin.Client, ctx context.Context) (admin.Empty, error) {
-		if _, err := query(client, ctx); !admin.IsRefusal(err) {
-			return admin.Empty{}, err
+	answers, _ := AskNodes(ctx, f, f.ListNodes(api.RoleReflector), func(nodeClient *client.Client, ctx context.Context) (api.Empty, error) {
+		if _, err := query(nodeClient, ctx); !client.IsRefusal(err) {
+			return api.Empty{}, err
 		}
-		return admin.Empty{}, nil
+		return api.Empty{}, nil
 	})
 	return record, answers, nil
 }

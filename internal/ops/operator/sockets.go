@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/client"
 )
 
 // OpenSockets asks the node at each of paths for its identity. A directory stands for its NAME.sock and
@@ -24,13 +24,13 @@ func OpenSockets(ctx context.Context, paths []string, timeouts Timeouts) (*Fabri
 		nameCounts[deriveName(path)]++
 	}
 	for _, path := range paths {
-		member := &Node{Name: deriveName(path), Client: admin.NewClient(path), socketPath: path}
+		member := &Node{Name: deriveName(path), Client: client.NewUnix(path), socketPath: path}
 		if nameCounts[member.Name] > 1 {
 			member.Name = path
 		}
 		opened.Nodes = append(opened.Nodes, member)
 	}
-	answers, err := AskNodes(ctx, opened, opened.Nodes, (*admin.Client).GetStatus)
+	answers, err := AskNodes(ctx, opened, opened.Nodes, (*client.Client).GetStatus)
 	for index, answer := range answers {
 		member := opened.Nodes[index]
 		if member.Role, member.RouterID, member.Site = answer.Result.Role, answer.Result.RouterID, answer.Result.Site; answer.Error == "" {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 )
 
 var errNoServingReflector = errors.New("no reflector is serving; see 'evpn show status'")
@@ -22,8 +22,8 @@ func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var source atomic.Pointer[Node]
-	answers, _ := askEach(ctx, f, candidates, func(index int) Query[admin.Status] {
-		return func(client *admin.Client, ctx context.Context) (admin.Status, error) {
+	answers, _ := askEach(ctx, f, candidates, func(index int) Query[api.Status] {
+		return func(client *client.Client, ctx context.Context) (api.Status, error) {
 			status, err := client.GetStatus(ctx)
 			isEligible := err == nil && status.IsServing && status.AddressCount > 0
 			if isEligible && hasMajority(status.Reasons, candidates) && source.CompareAndSwap(nil, candidates[index]) {
@@ -40,17 +40,17 @@ func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 
 // listSourceCandidates returns the reflectors. A fabric that lists none uses its switches, whose tables may be partial.
 func (f *Fabric) listSourceCandidates() []*Node {
-	if reflectors := f.ListNodes(admin.RoleReflector); len(reflectors) > 0 {
+	if reflectors := f.ListNodes(api.RoleReflector); len(reflectors) > 0 {
 		return reflectors
 	}
-	return f.ListNodes(admin.RoleSwitch)
+	return f.ListNodes(api.RoleSwitch)
 }
 
 // hasMajority reports whether the one of members that has reasons forms a majority with its connected peers.
-func hasMajority(reasons node.Reasons, members []*Node) bool {
+func hasMajority(reasons api.Reasons, members []*Node) bool {
 	lostCount := 0
 	for _, member := range members {
-		if slices.ContainsFunc(reasons, func(reason node.Reason) bool { return isLostSession(reason) && reason.Peer == member.RouterID }) {
+		if slices.ContainsFunc(reasons, func(reason api.Reason) bool { return isLostSession(reason) && reason.Peer == member.RouterID }) {
 			lostCount++
 		}
 	}
@@ -58,7 +58,7 @@ func hasMajority(reasons node.Reasons, members []*Node) bool {
 }
 
 // countReachableSwitches returns the number of switches that the reflector with status hears, also through its mesh.
-func countReachableSwitches(status *admin.Status) int {
+func countReachableSwitches(status *api.Status) int {
 	var detail struct {
 		SwitchCount int `json:"reachable_switches"`
 	}
@@ -68,7 +68,7 @@ func countReachableSwitches(status *admin.Status) int {
 
 // selectBestTable takes one answer per candidate, and returns the serving one that hears the most switches, and then has
 // the most addresses. The switches of one that has no address do not count.
-func selectBestTable(candidates []*Node, answers []Answer[admin.Status]) (*Node, error) {
+func selectBestTable(candidates []*Node, answers []Answer[api.Status]) (*Node, error) {
 	var best *Node
 	var bestRank []int
 	for index, answer := range answers {

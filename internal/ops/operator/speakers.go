@@ -5,19 +5,19 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 // listSpeakers returns the standard speakers of target. With mustBeComplete, it returns those whose tables are exchanged.
 func (f *Fabric) listSpeakers(ctx context.Context, target *Node, mustBeComplete bool) (speakers []fabric.RouterID, err error) {
-	if target.Role != admin.RoleReflector {
+	if target.Role != api.RoleReflector {
 		return nil, nil
 	}
-	peers, err := AskNode(ctx, f, target, (*admin.Client).GetPeers)
+	peers, err := AskNode(ctx, f, target, (*client.Client).GetPeers)
 	for _, peer := range peers {
-		if peer.Role == node.StandardRole && (!mustBeComplete || peer.State == "synchronized" && !peer.IsReceiving) {
+		if peer.Role == api.StandardRole && (!mustBeComplete || peer.State == "synchronized" && !peer.IsReceiving) {
 			speakers = append(speakers, peer.RouterID)
 		}
 	}

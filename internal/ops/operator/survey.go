@@ -6,9 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 )
 
 // Survey tells which nodes answered when a change began. The change waits only for those.
@@ -19,7 +20,7 @@ type Survey struct {
 	// servingReflectors leaves out those that are catching up.
 	servingReflectors []*Node
 	// recoveryReasons has the reasons of the other reflectors, each once.
-	recoveryReasons node.Reasons
+	recoveryReasons api.Reasons
 	// source is the result of selectBestTable, since a reflector that is not admitted yet serves an empty one. It is nil with sourceErr.
 	source    *Node
 	sourceErr error
@@ -43,17 +44,17 @@ func (f *Fabric) SurveyNodes(ctx context.Context) *Survey {
 
 // SurveyForQuery is SurveyNodes with the straggler timeout, for a caller that changes nothing.
 func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
-	answers, _ := AskNodes(ctx, f, f.Nodes, (*admin.Client).GetStatus)
+	answers, _ := AskNodes(ctx, f, f.Nodes, (*client.Client).GetStatus)
 	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}, temporaryDrains: map[*Node][]fabric.RackID{}}
 	survey.hasInvalidCertificate = map[fabric.RouterID]bool{}
 	candidates := f.listSourceCandidates()
-	var candidateAnswers []Answer[admin.Status]
+	var candidateAnswers []Answer[api.Status]
 	longestUptime := -1.0
 	for index, answer := range answers {
-		if answer.Result.Role == admin.RoleSwitch && answer.Result.UptimeSeconds > longestUptime {
+		if answer.Result.Role == api.RoleSwitch && answer.Result.UptimeSeconds > longestUptime {
 			survey.oldestSwitch, longestUptime = f.Nodes[index], answer.Result.UptimeSeconds
 		}
-		if role := answer.Result.Role; survey.versionErr == nil && (role == admin.RoleSwitch || role == admin.RoleReflector) {
+		if role := answer.Result.Role; survey.versionErr == nil && (role == api.RoleSwitch || role == api.RoleReflector) {
 			survey.versionErr = answer.Result.SessionVersion.CheckRestart(f.Nodes[index].Name, admin.CurrentSessionVersion)
 		}
 		if hasDrain(answer.Result.Reasons) {
@@ -66,10 +67,10 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 		if len(candidates) > 0 && f.Nodes[index].Role == candidates[0].Role {
 			candidateAnswers = append(candidateAnswers, answer)
 		}
-		if answer.Result.Role == admin.RoleReflector && answer.Result.IsServing {
+		if answer.Result.Role == api.RoleReflector && answer.Result.IsServing {
 			survey.servingReflectors = append(survey.servingReflectors, f.Nodes[index])
-		} else if answer.Result.Role == admin.RoleReflector {
-			isKnown := func(reason node.Reason) bool { return slices.Contains(survey.recoveryReasons, reason) }
+		} else if answer.Result.Role == api.RoleReflector {
+			isKnown := func(reason api.Reason) bool { return slices.Contains(survey.recoveryReasons, reason) }
 			survey.recoveryReasons = append(survey.recoveryReasons, slices.DeleteFunc(slices.Clone(answer.Result.Reasons), isKnown)...)
 		}
 		if answer.Error != "" {
@@ -84,11 +85,11 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 }
 
 // listAttachments returns every rack with its attachments.
-func (survey *Survey) listAttachments(ctx context.Context, f *Fabric) ([]node.EthernetSegmentInfo, error) {
+func (survey *Survey) listAttachments(ctx context.Context, f *Fabric) ([]api.EthernetSegmentInfo, error) {
 	if survey.source == nil {
 		return nil, survey.sourceErr
 	}
-	return AskNode(ctx, f, survey.source, admin.ListRacks())
+	return AskNode(ctx, f, survey.source, client.ListRacks())
 }
 
 // withTimeout returns a copy of the fabric in which every request gets timeout.

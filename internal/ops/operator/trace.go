@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
 )
 
 // maxHops is one more than the longest path: ingress, egress and one redirection.
@@ -33,7 +33,7 @@ type Hop struct {
 	// Depth is 1 at the ingress.
 	Depth  int    `json:"depth"`
 	Switch string `json:"switch"`
-	node.TraceStep
+	api.TraceStep
 	Error string `json:"error,omitempty"`
 }
 
@@ -99,15 +99,15 @@ func (f *Fabric) isInRack(ctx context.Context, source *Node, key fabric.Key, rac
 	if key.MAC.IsMulticast() {
 		return false, nil
 	}
-	info, err := AskNode(ctx, f, source, admin.GetAddress.Bind(key))
+	info, err := AskNode(ctx, f, source, client.Bind(api.GetAddress, key))
 	return info != nil && info.Location() == rack, err
 }
 
 // traceSwitches adds the hops of datagram from ingresses on to trace, and returns the fabric's racks that get it.
 func (f *Fabric) traceSwitches(ctx context.Context, trace *Trace, ingresses []fabric.RouterID, datagram []byte) (reachedRacks []fabric.RackID) {
-	var copies []node.TracedCopy
+	var copies []api.TracedCopy
 	for _, ingress := range ingresses {
-		copies = append(copies, node.TracedCopy{To: ingress, Datagram: datagram})
+		copies = append(copies, api.TracedCopy{To: ingress, Datagram: datagram})
 	}
 	for depth := 1; len(copies) > 0 && depth <= maxHops; depth++ {
 		hops := f.traceCopies(ctx, copies, depth)
@@ -146,7 +146,7 @@ func (f *Fabric) findLiveRecord(ctx context.Context, source *Node, text string, 
 // selectIngresses returns the switches that get the frame from its source. Without the process of the
 // source's rack it takes the best attachment.
 func (f *Fabric) selectIngresses(ctx context.Context, source *Node, flow *Flow, trace *Trace, datagram []byte) ([]fabric.RouterID, error) {
-	origin, err := AskNode(ctx, f, source, admin.GetAddress.Bind(trace.Source.Key))
+	origin, err := AskNode(ctx, f, source, client.Bind(api.GetAddress, trace.Source.Key))
 	if origin == nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func (f *Fabric) selectIngresses(ctx context.Context, source *Node, flow *Flow, 
 	case trace.IsFromThirdParty:
 		return f.listVXLANReceivers(ctx, source, fabric.Key{VNI: origin.VNI, MAC: trace.Destination})
 	}
-	answers, _ := AskNodes(ctx, f, f.ListRackProcesses(origin.Rack), admin.SelectIngress.Bind(admin.TraceRequest{Datagram: datagram}))
+	answers, _ := AskNodes(ctx, f, f.ListRackProcesses(origin.Rack), client.Bind(api.SelectIngress, api.TraceRequest{Datagram: datagram}))
 	for _, answer := range answers {
 		if answer.Result != 0 {
 			return []fabric.RouterID{answer.Result}, nil
@@ -169,10 +169,10 @@ func (f *Fabric) selectIngresses(ctx context.Context, source *Node, flow *Flow, 
 	return usable[:min(len(usable), 1)], nil
 }
 
-func isThirdParty(members []node.MemberInfo) bool { return len(members) > 0 && members[0].IsThirdParty }
+func isThirdParty(members []api.MemberInfo) bool { return len(members) > 0 && members[0].IsThirdParty }
 
 // listUsableSwitches returns the fabric's reachable switches whose link is up, then those on standby.
-func listUsableSwitches(members []node.MemberInfo) (switches []fabric.RouterID) {
+func listUsableSwitches(members []api.MemberInfo) (switches []fabric.RouterID) {
 	for _, state := range []fabric.LinkState{fabric.LinkUp, fabric.LinkStandby} {
 		for _, member := range members {
 			if member.State == state.String() && member.IsReachable && !member.IsThirdParty {
@@ -187,17 +187,17 @@ func listUsableSwitches(members []node.MemberInfo) (switches []fabric.RouterID) 
 // of the destination's rack, or for a broadcast, each one with a type 3 route.
 func (f *Fabric) listVXLANReceivers(ctx context.Context, source *Node, destination fabric.Key) (switches []fabric.RouterID, err error) {
 	if !destination.MAC.IsMulticast() {
-		target, err := AskNode(ctx, f, source, admin.GetAddress.Bind(destination))
+		target, err := AskNode(ctx, f, source, client.Bind(api.GetAddress, destination))
 		if target != nil && !target.IsWithdrawn() {
 			switches = listUsableSwitches(target.Members)
 		}
 		return switches[:min(len(switches), 1)], err
 	}
-	summaries, err := AskNode(ctx, f, source, admin.ListTenantSegments.Bind(admin.TenantSegmentFilter{VNI: destination.VNI}))
+	summaries, err := AskNode(ctx, f, source, client.Bind(api.ListTenantSegments, api.TenantSegmentFilter{VNI: destination.VNI}))
 	if len(summaries) == 0 {
 		return nil, err
 	}
-	racks, err := AskNode(ctx, f, source, admin.ListRacks(summaries[0].Racks...))
+	racks, err := AskNode(ctx, f, source, client.ListRacks(summaries[0].Racks...))
 	for _, rack := range racks {
 		switches = append(switches, listUsableSwitches(rack.Members)...)
 	}
@@ -207,10 +207,10 @@ func (f *Fabric) listVXLANReceivers(ctx context.Context, source *Node, destinati
 
 // bindHop returns a query that repeats the trace while the switch would hold the packet, and so returns
 // the result of its search for a path.
-func bindHop(datagram []byte) Query[node.TraceStep] {
-	return func(client *admin.Client, ctx context.Context) (node.TraceStep, error) {
+func bindHop(datagram []byte) Query[api.TraceStep] {
+	return func(client *client.Client, ctx context.Context) (api.TraceStep, error) {
 		for deadline := time.Now().Add(maxHeldTime); ; {
-			step, err := admin.TracePacket.Call(ctx, client, admin.TraceRequest{Datagram: datagram})
+			step, err := api.TracePacket.Call(ctx, client, api.TraceRequest{Datagram: datagram})
 			// A straggler's context may end before the deadline, and the packet is then still held.
 			if err != nil || !step.IsHeld || time.Now().After(deadline) || sleepFor(ctx, pollInterval/2) != nil {
 				return step, err
@@ -219,7 +219,7 @@ func bindHop(datagram []byte) Query[node.TraceStep] {
 	}
 }
 
-func (f *Fabric) traceCopies(ctx context.Context, copies []node.TracedCopy, depth int) []Hop {
+func (f *Fabric) traceCopies(ctx context.Context, copies []api.TracedCopy, depth int) []Hop {
 	hops := make([]Hop, len(copies))
 	var targets []*Node
 	var copyIndexes []int
@@ -231,7 +231,7 @@ func (f *Fabric) traceCopies(ctx context.Context, copies []node.TracedCopy, dept
 			hops[index].Error = fmt.Sprintf("switch %v is not among the nodes of --admin or --inventory", traced.To)
 		}
 	}
-	answers, _ := askEach(ctx, f, targets, func(index int) Query[node.TraceStep] { return bindHop(copies[copyIndexes[index]].Datagram) })
+	answers, _ := askEach(ctx, f, targets, func(index int) Query[api.TraceStep] { return bindHop(copies[copyIndexes[index]].Datagram) })
 	for index, answer := range answers {
 		hops[copyIndexes[index]].TraceStep, hops[copyIndexes[index]].Error = answer.Result, answer.Error
 	}

@@ -5,9 +5,10 @@ import (
 	"context"
 	"fmt"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // limitedBroadcastIP is 255.255.255.255.
@@ -22,7 +23,7 @@ func (f *Fabric) buildFrame(ctx context.Context, source *Node, flow *Flow, origi
 	if err != nil {
 		return nil, err
 	}
-	var receiver admin.AddressFilter
+	var receiver api.AddressFilter
 	target := fabric.Address{Key: fabric.Key{MAC: fabric.BroadcastMAC}, IP: limitedBroadcastIP}
 	if flow.Destination != "" {
 		// An unknown MAC is traced, to show the drop. An unknown IP has no frame.
@@ -56,8 +57,8 @@ func (f *Fabric) buildFrame(ctx context.Context, source *Node, flow *Flow, origi
 }
 
 // selectIPv6 returns an IPv6 address of the MAC in filter, preferably in the scope of peerIP, or zero if it has none.
-func (f *Fabric) selectIPv6(ctx context.Context, source *Node, filter admin.AddressFilter, peerIP fabric.IP) (selected fabric.IP, err error) {
-	bindings, err := AskNode(ctx, f, source, admin.ListBindings.Bind(filter))
+func (f *Fabric) selectIPv6(ctx context.Context, source *Node, filter api.AddressFilter, peerIP fabric.IP) (selected fabric.IP, err error) {
+	bindings, err := AskNode(ctx, f, source, client.Bind(api.ListBindings, filter))
 	for _, binding := range bindings {
 		if binding.IsWithdrawn() || !isIPv6(binding.IP) {
 			continue

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 // PortFault is why a rack does not pass the frames of one MAC.
@@ -31,18 +31,18 @@ type TracedPort struct {
 }
 
 // selectFault returns the fault of mac among the VMs of its rack and tenant segment, or "" if any port passes its frames.
-func selectFault(list []admin.VMStatus, mac fabric.MAC) PortFault {
+func selectFault(list []api.VMStatus, mac fabric.MAC) PortFault {
 	fault := PortAbsent
 	for _, status := range list {
 		switch {
 		case status.MAC != mac && !slices.Contains(status.MACs, mac):
-		case status.State == node.VMFailed:
+		case status.State == api.VMFailed:
 			fault = PortFailed
 		case status.IsDown:
 			fault = PortDown
-		case status.State == node.VMInactive:
+		case status.State == api.VMInactive:
 			fault = PortInactive
-		case status.State == node.VMSuperseded && status.MAC == mac:
+		case status.State == api.VMSuperseded && status.MAC == mac:
 			fault = PortSuperseded
 		default:
 			return ""
@@ -53,19 +53,19 @@ func selectFault(list []admin.VMStatus, mac fabric.MAC) PortFault {
 
 // bindPortQuery returns nil from a process that cannot tell: one of a lab, whose VMs have no ports, or one without the rack.
 func bindPortQuery(rack fabric.RackID, key fabric.Key) Query[*PortFault] {
-	return func(client *admin.Client, ctx context.Context) (*PortFault, error) {
-		list, err := admin.ListVMs.Call(ctx, client, admin.VMFilter{Rack: rack, VNI: key.VNI, MAC: key.MAC})
-		if errors.Is(err, admin.ErrUnsupported) {
+	return func(nodeClient *client.Client, ctx context.Context) (*PortFault, error) {
+		list, err := api.ListVMs.Call(ctx, nodeClient, api.VMFilter{Rack: rack, VNI: key.VNI, MAC: key.MAC})
+		if errors.Is(err, client.ErrUnsupported) {
 			return nil, nil
 		} else if err != nil || len(list) > 0 {
 			return new(selectFault(list, key.MAC)), err
 		}
-		links, err := admin.GetLinks.Call(ctx, client, admin.Empty{})
-		if err != nil || !slices.ContainsFunc(links, func(link admin.Link) bool { return link.Rack == rack }) {
+		links, err := api.GetLinks.Call(ctx, nodeClient, api.Empty{})
+		if err != nil || !slices.ContainsFunc(links, func(link api.Link) bool { return link.Rack == rack }) {
 			return nil, err
 		}
 		// The MAC may be a further one of some port.
-		list, err = admin.ListVMs.Call(ctx, client, admin.VMFilter{Rack: rack, VNI: key.VNI})
+		list, err = api.ListVMs.Call(ctx, nodeClient, api.VMFilter{Rack: rack, VNI: key.VNI})
 		return new(selectFault(list, key.MAC)), err
 	}
 }

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func TestTracedFrameHasGivenIPs(t *testing.T) {
 	f, datagrams := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}, make(chan []byte, 1)
-	ingress := f.addTableNode(t, "leaf-1", admin.RoleSwitch, []fabric.Binding{
+	ingress := f.addTableNode(t, "leaf-1", api.RoleSwitch, []fabric.Binding{
 		newBinding(t, "10.0.0.11", firstVM, 1), newBinding(t, "fd00::1", firstVM, 1), newBinding(t, "fe80::1", firstVM, 1),
 		newBinding(t, "10.0.0.22", secondVM, 1), newBinding(t, "fd00::2", secondVM, 1), newBinding(t, "fe80::2", secondVM, 1),
 	}, func(datagram []byte) { datagrams <- datagram })

@@ -5,9 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 )
 
 type healthState string
@@ -29,7 +28,7 @@ const (
 	kindUnknown elementKind = "unknown"
 )
 
-var kindsByRole = map[admin.Role]elementKind{admin.RoleReflector: kindReflector, admin.RoleSwitch: kindSwitch, admin.RoleRack: kindRackProcess, "": kindUnknown}
+var kindsByRole = map[api.Role]elementKind{api.RoleReflector: kindReflector, api.RoleSwitch: kindSwitch, api.RoleRack: kindRackProcess, "": kindUnknown}
 
 // element is a node or a rack.
 type element struct {
@@ -120,7 +119,7 @@ func (o *observation) describeNode(member *observedNode, links linkCounts) strin
 		return strings.TrimPrefix(member.failure, member.Name+": ")
 	}
 	detail := fmt.Sprint(member.status.AddressCount, " addresses")
-	if member.Role == admin.RoleSwitch {
+	if member.Role == api.RoleSwitch {
 		detail += fmt.Sprintf(", %d of %d links up", links.up, links.total)
 	}
 	if len(member.status.Reasons) > 0 {
@@ -139,22 +138,22 @@ func (o *observation) assessNode(member *observedNode, links linkCounts) (state 
 		return stateDown, "no answer"
 	case !member.hasAnswered():
 		return stateDegraded, "no answer from the admin API, but a reflector hears it"
-	case member.Role == admin.RoleSwitch && slices.Contains(member.status.Reasons, node.Reason{Kind: node.ReasonCatchingUp}):
+	case member.Role == api.RoleSwitch && slices.Contains(member.status.Reasons, api.Reason{Kind: api.ReasonCatchingUp}):
 		// Its links are down until it has a table.
-		return stateDown, slices.DeleteFunc(slices.Clone(member.status.Reasons), func(reason node.Reason) bool {
-			return reason.Kind != node.ReasonCatchingUp && reason.Kind != node.ReasonSourceAwaited
+		return stateDown, slices.DeleteFunc(slices.Clone(member.status.Reasons), func(reason api.Reason) bool {
+			return reason.Kind != api.ReasonCatchingUp && reason.Kind != api.ReasonSourceAwaited
 		}).Summarize(o.getName)
 	case links.isEveryLinkDown() && member.status.IsServing:
 		return stateDown, noUsableLinkProblem
 	case links.isEveryLinkDown():
 		return stateDown, "no reflector, and " + noUsableLinkProblem
-	case member.Role == admin.RoleSwitch && !member.status.IsServing:
+	case member.Role == api.RoleSwitch && !member.status.IsServing:
 		return stateDegraded, "no reflector: forwarding on its last state"
 	}
 	// Each fault is reported once: a dead node by its own element, and a rack process's links by its racks.
-	reasons := slices.DeleteFunc(slices.Clone(member.lastingReasons), func(reason node.Reason) bool {
-		isAboutLinks := reason.Kind == node.ReasonRackUnattached || reason.Kind == node.ReasonLinkDown || reason.Kind == node.ReasonLinkStandby
-		return o.isDown(o.routers[reason.Peer]) || member.Role == admin.RoleRack && isAboutLinks && o.racks.hasRack(reason.Rack)
+	reasons := slices.DeleteFunc(slices.Clone(member.lastingReasons), func(reason api.Reason) bool {
+		isAboutLinks := reason.Kind == api.ReasonRackUnattached || reason.Kind == api.ReasonLinkDown || reason.Kind == api.ReasonLinkStandby
+		return o.isDown(o.routers[reason.Peer]) || member.Role == api.RoleRack && isAboutLinks && o.racks.hasRack(reason.Rack)
 	})
 	if len(reasons) > 0 {
 		return stateDegraded, reasons.Summarize(o.getName)

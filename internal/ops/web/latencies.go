@@ -3,7 +3,7 @@ package web
 import (
 	"encoding/json"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/core/node"
 )
 
@@ -31,7 +31,7 @@ func (totals *latencyTotals) addNodes(nodes []observedNode) latencies {
 	}
 	for _, member := range nodes {
 		var current latencies
-		if member.status.Role == admin.RoleSwitch && json.Unmarshal(member.status.Detail, &current) == nil {
+		if member.status.Role == api.RoleSwitch && json.Unmarshal(member.status.Detail, &current) == nil {
 			previous := totals.previous[member.Name]
 			if member.status.UptimeSeconds < previous.uptimeSeconds {
 				// A new process may have as many samples as the earlier one had.

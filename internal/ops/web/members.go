@@ -1,8 +1,8 @@
 package web
 
 import (
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -74,7 +74,7 @@ func (members *Members) listNodes() *operator.Fabric {
 
 // applyAnswers takes the result of listNodes and each node's status, and returns the nodes to report. A node
 // that stops removes its socket, so an unlisted one stays for as long as another misses it.
-func (members *Members) applyAnswers(nodes *operator.Fabric, answers []operator.Answer[admin.Status]) (observed []observedNode) {
+func (members *Members) applyAnswers(nodes *operator.Fabric, answers []operator.Answer[api.Status]) (observed []observedNode) {
 	isMissed, isListed := map[fabric.RouterID]bool{}, map[fabric.RouterID]bool{}
 	listedCount := len(members.listed.Nodes)
 	for index, answer := range answers {

@@ -3,9 +3,8 @@ package web
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -25,7 +24,7 @@ type mesh struct {
 }
 
 // buildMesh takes the answer of each of candidates in sessions. It ignores those that are no reflectors.
-func buildMesh(routers map[fabric.RouterID]*observedNode, candidates []*operator.Node, sessions []operator.Answer[[]node.PeerInfo]) mesh {
+func buildMesh(routers map[fabric.RouterID]*observedNode, candidates []*operator.Node, sessions []operator.Answer[[]api.PeerInfo]) mesh {
 	result := mesh{isConnected: map[fabric.RouterID]bool{}}
 	parents := map[fabric.RouterID]fabric.RouterID{}
 	findRoot := func(id fabric.RouterID) fabric.RouterID {
@@ -38,17 +37,17 @@ func buildMesh(routers map[fabric.RouterID]*observedNode, candidates []*operator
 	switches := map[*observedNode][]fabric.RouterID{}
 	for index, answer := range sessions {
 		member := routers[candidates[index].RouterID]
-		if answer.Error != "" || member == nil || member.Role != admin.RoleReflector {
+		if answer.Error != "" || member == nil || member.Role != api.RoleReflector {
 			continue
 		}
 		if member.status.IsServing {
 			serving = append(serving, member)
 		}
-		for _, peer := range slices.DeleteFunc(answer.Result, func(peer node.PeerInfo) bool { return !peer.IsConnected() }) {
+		for _, peer := range slices.DeleteFunc(answer.Result, func(peer api.PeerInfo) bool { return !peer.IsConnected() }) {
 			result.isConnected[peer.RouterID] = true
-			if peer.Role == string(admin.RoleSwitch) {
+			if peer.Role == string(api.RoleSwitch) {
 				switches[member] = append(switches[member], peer.RouterID)
-			} else if root, peerRoot := findRoot(member.RouterID), findRoot(peer.RouterID); peer.Role == string(admin.RoleReflector) && root != peerRoot {
+			} else if root, peerRoot := findRoot(member.RouterID), findRoot(peer.RouterID); peer.Role == string(api.RoleReflector) && root != peerRoot {
 				parents[peerRoot] = root
 			}
 		}

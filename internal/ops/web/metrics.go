@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/core/node"
 )
 
@@ -66,7 +66,7 @@ func (s *snapshot) addHistogram(name, help string, histogram node.LatencyHistogr
 }
 
 // addStatus exports each number of the status, so that a new counter of a node needs no code here.
-func (s *snapshot) addStatus(name string, status admin.Status) {
+func (s *snapshot) addStatus(name string, status api.Status) {
 	labels, prefix := prometheus.Labels{"node": name}, string(status.Role)+"_"
 	s.addMetric("serving", "1 if the node is serving.", status.IsServing, labels)
 	s.addMetric("settled", "1 if every session and link is up and no resynchronization is in progress.", status.IsSettled, labels)
@@ -81,7 +81,7 @@ func (s *snapshot) addStatus(name string, status admin.Status) {
 		s.addMetric("disk_available_bytes", "Free space in the data directory.", float64(disk.AvailableBytes), labels)
 		s.addMetric("disk_size_bytes", "Size of the data directory's file system.", float64(disk.SizeBytes), labels)
 	}
-	reasonCounts := map[node.ReasonKind]float64{}
+	reasonCounts := map[api.ReasonKind]float64{}
 	for _, reason := range status.Reasons {
 		reasonCounts[reason.Kind]++
 	}

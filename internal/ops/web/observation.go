@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/ops/operator"
 )
@@ -23,10 +23,10 @@ const (
 // observedNode is a node with its status, or else with failure, the error of the query.
 type observedNode struct {
 	*operator.Node
-	status  admin.Status
+	status  api.Status
 	failure string
 	// lastingReasons is status.Reasons without work in progress.
-	lastingReasons node.Reasons
+	lastingReasons api.Reasons
 }
 
 func (member *observedNode) hasAnswered() bool { return member.failure == "" }
@@ -42,7 +42,7 @@ type observation struct {
 	mesh     mesh
 	racks    rackTable
 	// missingLinks has the links of racks that their switch does not have.
-	missingLinks map[admin.LinkID]bool
+	missingLinks map[api.LinkID]bool
 	latencies    latencies
 	faults       []control.ActiveFault
 	errors       []error
@@ -97,10 +97,10 @@ func (observer *observer) observeFabric(ctx context.Context) *observation {
 	nodes := o.fabric
 	// These queries run together, so that a node that does not answer costs one timeout.
 	var group sync.WaitGroup
-	var sessions []operator.Answer[[]node.PeerInfo]
+	var sessions []operator.Answer[[]api.PeerInfo]
 	var faultsError error
-	reflectors := nodes.ListNodes(admin.RoleReflector, "")
-	group.Go(func() { sessions, _ = operator.AskNodes(ctx, nodes, reflectors, (*admin.Client).GetPeers) })
+	reflectors := nodes.ListNodes(api.RoleReflector, "")
+	group.Go(func() { sessions, _ = operator.AskNodes(ctx, nodes, reflectors, (*client.Client).GetPeers) })
 	if nodes.Lab != nil && observer.members.openError == nil {
 		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, nodes.Timeout)
@@ -108,7 +108,7 @@ func (observer *observer) observeFabric(ctx context.Context) *observation {
 			o.faults, faultsError = nodes.Lab.ListFaults(ctx)
 		})
 	}
-	statuses, _ := operator.AskNodes(ctx, nodes, nodes.Nodes, (*admin.Client).GetStatus)
+	statuses, _ := operator.AskNodes(ctx, nodes, nodes.Nodes, (*client.Client).GetStatus)
 	group.Wait()
 
 	o.nodes = observer.members.applyAnswers(nodes, statuses)
@@ -120,7 +120,7 @@ func (observer *observer) observeFabric(ctx context.Context) *observation {
 	observer.reasons.markLastingReasons(o.startedAt, o.nodes)
 	o.latencies = observer.totals.addNodes(o.nodes)
 	o.mesh = buildMesh(o.routers, reflectors, sessions)
-	var previous []node.EthernetSegmentInfo
+	var previous []api.EthernetSegmentInfo
 	if latest := observer.latest.Load(); latest != nil {
 		previous = latest.racks.segments
 	}

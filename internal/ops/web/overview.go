@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/control"
 )
@@ -46,10 +46,10 @@ func (o *observation) buildOverview(canInject bool) *overview {
 	for _, member := range o.nodes {
 		if !member.hasAnswered() {
 			result.Unanswered = append(result.Unanswered, member.Name)
-		} else if member.Role == admin.RoleSwitch {
+		} else if member.Role == api.RoleSwitch {
 			result.SampledSwitchCount++
 		}
-		if member.Role != admin.RoleRack {
+		if member.Role != api.RoleRack {
 			result.AddressCount = max(result.AddressCount, member.status.AddressCount)
 		}
 	}

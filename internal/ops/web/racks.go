@@ -7,22 +7,22 @@ import (
 	"maps"
 	"slices"
 
-	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // rackTable holds the attachments of every rack, merged over the partitions.
 type rackTable struct {
-	segments []node.EthernetSegmentInfo
+	segments []api.EthernetSegmentInfo
 	// isCurrent is false if segments is only the last known state. isReachable is then empty.
 	isCurrent   bool
 	isReachable map[fabric.RouterID]bool
 }
 
 func (table *rackTable) hasRack(id fabric.RackID) bool {
-	_, isKnown := slices.BinarySearchFunc(table.segments, id, func(segment node.EthernetSegmentInfo, id fabric.RackID) int { return cmp.Compare(segment.Rack, id) })
+	_, isKnown := slices.BinarySearchFunc(table.segments, id, func(segment api.EthernetSegmentInfo, id fabric.RackID) int { return cmp.Compare(segment.Rack, id) })
 	return isKnown
 }
 
@@ -38,7 +38,7 @@ func (o *observation) selectRackSources() (sources []*operator.Node, isServing b
 	var oldest *observedNode
 	for index := range o.nodes {
 		switch member := &o.nodes[index]; {
-		case member.status.Role != admin.RoleSwitch:
+		case member.status.Role != api.RoleSwitch:
 		case member.status.IsServing:
 			return []*operator.Node{member.Node}, true
 		case oldest == nil || member.status.UptimeSeconds > oldest.status.UptimeSeconds:
@@ -50,19 +50,19 @@ func (o *observation) selectRackSources() (sources []*operator.Node, isServing b
 
 // listConfiguredLinks returns the links of an inventory as down, with a version below any record's. So a rack
 // is shown even if its switches have never advertised it.
-func (o *observation) listConfiguredLinks() (segments []node.EthernetSegmentInfo) {
-	for _, member := range o.fabric.ListNodes(admin.RoleSwitch) {
+func (o *observation) listConfiguredLinks() (segments []api.EthernetSegmentInfo) {
+	for _, member := range o.fabric.ListNodes(api.RoleSwitch) {
 		for _, rack := range member.Racks {
-			segments = append(segments, node.EthernetSegmentInfo{Rack: rack, Members: []node.MemberInfo{{Switch: member.RouterID, State: string(linkDown)}}})
+			segments = append(segments, api.EthernetSegmentInfo{Rack: rack, Members: []api.MemberInfo{{Switch: member.RouterID, State: string(linkDown)}}})
 		}
 	}
 	return segments
 }
 
 // queryRacks keeps the racks of previous unless every source answers and serves.
-func (o *observation) queryRacks(ctx context.Context, previous []node.EthernetSegmentInfo) (rackTable, error) {
+func (o *observation) queryRacks(ctx context.Context, previous []api.EthernetSegmentInfo) (rackTable, error) {
 	sources, isServing := o.selectRackSources()
-	answers, err := operator.AskNodes(ctx, o.fabric, sources, admin.ListRacks())
+	answers, err := operator.AskNodes(ctx, o.fabric, sources, client.ListRacks())
 	table := rackTable{isCurrent: isServing && err == nil, isReachable: map[fabric.RouterID]bool{}}
 	segments := o.listConfiguredLinks()
 	for _, answer := range answers {
@@ -86,12 +86,12 @@ func (o *observation) queryRacks(ctx context.Context, previous []node.EthernetSe
 }
 
 // mergeSegments returns each rack once, in order, with the latest record of each link. A switch is reachable if it is in any of segments.
-func mergeSegments(segments []node.EthernetSegmentInfo) []node.EthernetSegmentInfo {
-	byRack := map[fabric.RackID][]node.MemberInfo{}
+func mergeSegments(segments []api.EthernetSegmentInfo) []api.EthernetSegmentInfo {
+	byRack := map[fabric.RackID][]api.MemberInfo{}
 	for _, segment := range segments {
 		members := byRack[segment.Rack]
 		for _, member := range segment.Members {
-			index, isKnown := slices.BinarySearchFunc(members, member.Switch, func(held node.MemberInfo, id fabric.RouterID) int { return cmp.Compare(held.Switch, id) })
+			index, isKnown := slices.BinarySearchFunc(members, member.Switch, func(held api.MemberInfo, id fabric.RouterID) int { return cmp.Compare(held.Switch, id) })
 			if !isKnown {
 				members = slices.Insert(members, index, member)
 			}
@@ -103,9 +103,9 @@ func mergeSegments(segments []node.EthernetSegmentInfo) []node.EthernetSegmentIn
 		}
 		byRack[segment.Rack] = members
 	}
-	merged := make([]node.EthernetSegmentInfo, 0, len(byRack))
+	merged := make([]api.EthernetSegmentInfo, 0, len(byRack))
 	for _, rack := range slices.Sorted(maps.Keys(byRack)) {
-		merged = append(merged, node.EthernetSegmentInfo{Rack: rack, Members: byRack[rack]})
+		merged = append(merged, api.EthernetSegmentInfo{Rack: rack, Members: byRack[rack]})
 	}
 	return merged
 }
@@ -123,8 +123,8 @@ const (
 
 // findMissingLinks returns the links that their switch does not have: those only in the inventory, and those that were removed.
 // A status has no reason for such a link, as for one that is up. So a switch is asked unless a current attachment confirms its status.
-func (o *observation) findMissingLinks(ctx context.Context) map[admin.LinkID]bool {
-	isMissing, unconfirmed := map[admin.LinkID]bool{}, map[*operator.Node][]admin.LinkID{}
+func (o *observation) findMissingLinks(ctx context.Context) map[api.LinkID]bool {
+	isMissing, unconfirmed := map[api.LinkID]bool{}, map[*operator.Node][]api.LinkID{}
 	for _, segment := range o.racks.segments {
 		for _, attachment := range segment.Members {
 			owner, isAdvertisedDown := o.routers[attachment.Switch], attachment.State == string(linkDown)
@@ -132,7 +132,7 @@ func (o *observation) findMissingLinks(ctx context.Context) map[admin.LinkID]boo
 				continue
 			}
 			if isAdvertisedDown || !o.isHeard(attachment.Switch) {
-				link := admin.LinkID{Rack: segment.Rack, Switch: attachment.Switch}
+				link := api.LinkID{Rack: segment.Rack, Switch: attachment.Switch}
 				// The attachment decides if the query fails.
 				isMissing[link], unconfirmed[owner.Node] = isAdvertisedDown, append(unconfirmed[owner.Node], link)
 			}
@@ -150,20 +150,20 @@ func (o *observation) findMissingLinks(ctx context.Context) map[admin.LinkID]boo
 }
 
 // getLinkState trusts the switch itself if it answers, and otherwise the attachment for as long as the switch is heard.
-func (o *observation) getLinkState(rack fabric.RackID, attachment node.MemberInfo) linkState {
+func (o *observation) getLinkState(rack fabric.RackID, attachment api.MemberInfo) linkState {
 	owner := o.routers[attachment.Switch]
 	switch {
 	case owner == nil && attachment.IsReachable, owner != nil && !owner.hasAnswered() && o.isHeard(owner.RouterID):
 		return linkState(attachment.State)
-	case owner == nil || !owner.hasAnswered(), o.missingLinks[admin.LinkID{Rack: rack, Switch: attachment.Switch}]:
+	case owner == nil || !owner.hasAnswered(), o.missingLinks[api.LinkID{Rack: rack, Switch: attachment.Switch}]:
 		return linkDown
 	}
 	state := linkUp
 	for _, reason := range owner.status.Reasons {
 		switch {
-		case reason.Rack == rack && reason.Kind == node.ReasonLinkDown:
+		case reason.Rack == rack && reason.Kind == api.ReasonLinkDown:
 			return linkDown
-		case reason.Rack == rack, reason.Kind == node.ReasonDrained, reason.Kind == node.ReasonIsolated:
+		case reason.Rack == rack, reason.Kind == api.ReasonDrained, reason.Kind == api.ReasonIsolated:
 			state = linkStandby
 		}
 	}

@@ -3,7 +3,7 @@ package web
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
 )
 
 // routineDuration is how long routine work may last without progress before its node is unhealthy.
@@ -12,7 +12,7 @@ const routineDuration = 10 * time.Second
 // reasonKey is a reason of one node, without its count.
 type reasonKey struct {
 	nodeName string
-	reason   node.Reason
+	reason   api.Reason
 }
 
 // reasonProgress is the last count of a reason, and when the reason appeared or its count last fell.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Absence is what the owner's probes show of a source without a working session. The zero value is no evidence.

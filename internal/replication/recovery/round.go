@@ -3,8 +3,8 @@ package recovery
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // round flushes every source that this reflector is responsible for. Each marker lists the reflectors that

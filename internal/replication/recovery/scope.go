@@ -3,7 +3,7 @@ package recovery
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A round over the whole table takes as long as the slowest reflector needs to load it. A scoped round proves the same

@@ -3,8 +3,8 @@ package replica
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // Readiness describes a reflector's last round, and the mesh may have been partitioned since. The switch sees

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A switch may hold the only reachable copy of a record: the reflector that sent it has failed, or is beyond a

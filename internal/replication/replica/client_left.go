@@ -3,8 +3,8 @@ package replica
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // The reflectors have a tenant segment's records when the switch leaves it, but they may all lose them. The last

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/replication/table"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // pendingModel is a pendingTable as a map.

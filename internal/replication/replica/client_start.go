@@ -1,6 +1,6 @@
 package replica
 
-import "bilvane.example/evpn/internal/core/fabric"
+import "bilvane.example/evpn/api/fabric"
 
 // A starting switch joins about a thousand tenant segments. Those that a frame waits for go first, and the
 // comparisons with the other reflectors last.

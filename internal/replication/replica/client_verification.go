@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The answer to a marker waits verificationTime for the answers to probes, and announcementTime for what

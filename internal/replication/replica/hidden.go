@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/replication/table"
 )
 

@@ -9,8 +9,8 @@ package replica
 import (
 	"errors"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/replication/table"
 )

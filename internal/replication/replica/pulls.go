@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // pull is the reconciliation of one tenant segment from one peer. At most one request is outstanding.

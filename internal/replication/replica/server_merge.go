@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/replication/table"
 )

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // A rack announces every VM on a new link, and its switches probe the unverified records that they are asked about. So it denies an

@@ -3,8 +3,8 @@ package replica
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A reflector owes each other one the changes of a third, which that one has nearly always received from their

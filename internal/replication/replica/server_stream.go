@@ -3,8 +3,8 @@ package replica
 import (
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // stream is the sending side of a peer's cursor.

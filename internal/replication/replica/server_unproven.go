@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // An unverified record that is merged without evidence stays unproven until every switch is heard, because an absent one may have

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A reflector judges the old records of each table that has missed a collection, its own included. One is withdrawn if some

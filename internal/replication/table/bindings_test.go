@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 var bindingGenerator = rapid.Custom(func(t *rapid.T) fabric.Binding {

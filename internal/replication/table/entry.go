@@ -3,7 +3,7 @@ package table
 import (
 	"math/bits"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const (

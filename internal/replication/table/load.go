@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Loader builds tables from stored records. It sorts each tenant segment once and allocates each bucket

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"unsafe"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func computeBytesPerRecord(s *Segment) float64 {

@@ -3,7 +3,7 @@ package table
 import (
 	"unsafe"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // PrefetchBatchSize is the number of lookups whose cache misses a Prefetcher overlaps.

@@ -3,7 +3,7 @@ package table
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // RackSet is a small set of racks. Nearly every lookup misses, which one bit test decides.

@@ -3,7 +3,7 @@ package table
 import (
 	"iter"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Change is one merge: the key, and the amount by which it changed GetDigest.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 func TestRecentChangesCostNoWholeRange(t *testing.T) {

@@ -3,7 +3,7 @@ package table
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // trackedRecords indexes the records of a few racks, tombstones included.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/replication/table"
 	"bilvane.example/evpn/internal/sys/store"
 )

@@ -3,7 +3,7 @@ package driver
 import (
 	_ "unsafe" // for go:linkname
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // The time package exposes the monotonic clock only relative to the start of the process. The

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // maxSendSockets covers 500 unresolved neighbors with full queues, at the kernel's default buffer sizes.

@@ -3,7 +3,7 @@ package driver
 import (
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // OpenVXLAN binds the socket of node.VXLANChannel. It may be called once, before Run.

@@ -13,7 +13,8 @@ import (
 	"net"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/sys/pki"
 )
@@ -26,13 +27,6 @@ const (
 	// warningInterval bounds the log of a peer that keeps failing.
 	warningInterval = time.Second
 )
-
-// Counters holds totals since New.
-type Counters struct {
-	Handshakes uint64 `json:"handshakes"`
-	// Failures counts the connections that a certificate, an alert or an invalid record ended.
-	Failures uint64 `json:"failures"`
-}
 
 // Layer is the node.Network and node.Authenticator of a machine, and the node.Machine of the
 // network below. Datagrams pass through unchanged.
@@ -48,7 +42,7 @@ type Layer struct {
 	streams       map[node.ConnectionID]*stream
 	dirty         []*stream
 	plaintext     []byte
-	counters      Counters
+	counters      api.TLSCounters
 	nextWarningAt fabric.Instant
 }
 
@@ -62,7 +56,7 @@ func New(getConfig func() *tls.Config, network node.Network, logger *slog.Logger
 }
 
 // GetCounters returns the current totals.
-func (layer *Layer) GetCounters() Counters { return layer.counters }
+func (layer *Layer) GetCounters() api.TLSCounters { return layer.counters }
 
 // GetIdentity implements node.Authenticator.
 func (layer *Layer) GetIdentity(id node.ConnectionID) (node.Identity, bool) {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/core/node"
 )
 
@@ -56,15 +57,6 @@ func newLoadedFiles(config *tls.Config, infos [2]os.FileInfo) *loadedFiles {
 		}
 	}
 	return loaded
-}
-
-// CertificateStatus describes the certificate that new connections use.
-type CertificateStatus struct {
-	ExpiresAt time.Time `json:"expires_at"`
-	// AuthorityExpiresAt is the expiry of its issuer, after which no peer accepts it either.
-	AuthorityExpiresAt time.Time `json:"authority_expires_at"`
-	// ReloadError is why the present files were refused, so that earlier ones are still in use.
-	ReloadError string `json:"reload_error,omitempty"`
 }
 
 // OpenNodeCredentials is LoadConfig with reloading.
@@ -149,8 +141,8 @@ func (credentials *Credentials) runNextReload() {
 }
 
 // GetStatus calls Reload, and describes the result.
-func (credentials *Credentials) GetStatus() CertificateStatus {
+func (credentials *Credentials) GetStatus() api.CertificateStatus {
 	credentials.Reload()
 	loaded := credentials.current.Load()
-	return CertificateStatus{ExpiresAt: loaded.config.Certificates[0].Leaf.NotAfter, AuthorityExpiresAt: loaded.authorityExpiresAt, ReloadError: loaded.reloadError}
+	return api.CertificateStatus{ExpiresAt: loaded.config.Certificates[0].Leaf.NotAfter, AuthorityExpiresAt: loaded.authorityExpiresAt, ReloadError: loaded.reloadError}
 }

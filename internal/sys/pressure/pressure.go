@@ -5,7 +5,7 @@ package pressure
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 const identityFileName = "FABRIC"

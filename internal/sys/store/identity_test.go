@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 type changeSettings func(*config.Reflector)

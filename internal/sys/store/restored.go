@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // restoredFileName is a sidecar file with the node.StoreMetadata.SavedAt of a restored backup. The next commit of a recovered table makes it void.

@@ -5,8 +5,8 @@ import (
 	"encoding/hex"
 	"log/slog"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
-	"bilvane.example/evpn/internal/core/fabric"
 )
 
 // A peer's malformed messages are logged at logRate a second, after a burst of logBurst.

@@ -2,7 +2,7 @@
 package nodetest
 
 import (
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 )
 

@@ -1,13 +1,9 @@
-package admin
+package api
 
 import (
-	"context"
 	"slices"
 
-	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/codec/portpolicy"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // VM is a virtual machine in a rack.
@@ -22,9 +18,9 @@ type VM struct {
 	// ReservedMACs holds the virtual MACs in MACs that the other ports of the rack may use only if they reserve them too.
 	// The default is all of them, or none with IsMigration or IsInactive. A VM with declared IPs reserves all.
 	ReservedMACs []fabric.MAC `json:"reserved_macs,omitempty"`
-	portpolicy.Policy
+	Policy
 	// ProbeTargets is the response of ListProbeTargets in the VM's previous rack. No VM in a response has it.
-	ProbeTargets []packet.ProbeTarget `json:"probe_targets,omitempty"`
+	ProbeTargets []ProbeTarget `json:"probe_targets,omitempty"`
 	// TAP is an existing TAP device whose interface is the VM. Interface is instead the host's end of a VM's link,
 	// such as a TAP device that QEMU has open. Either is in the network namespace whose file is Namespace.
 	TAP       string `json:"tap,omitempty"`
@@ -46,7 +42,7 @@ func (vm *VM) GetName() VMName { return VMName{Rack: vm.Rack, VNI: vm.VNI, MAC: 
 // SplitMACs separates the MACs that an operator has listed from the virtual MACs that the guest has only used (journal/port-policy.md).
 func (vm *VM) SplitMACs() (listed, learned []fabric.MAC) {
 	for _, mac := range vm.MACs {
-		if packet.IsVRRPMAC(mac) && !slices.Contains(vm.ReservedMACs, mac) {
+		if fabric.IsVRRPMAC(mac) && !slices.Contains(vm.ReservedMACs, mac) {
 			learned = append(learned, mac)
 		} else {
 			listed = append(listed, mac)
@@ -62,7 +58,7 @@ func (vm *VM) SetMACs(listed, learned []fabric.MAC) {
 
 // SelectVirtualMACs returns the virtual MACs of VRRP in macs, or nil.
 func SelectVirtualMACs(macs []fabric.MAC) []fabric.MAC {
-	return append([]fabric.MAC(nil), slices.DeleteFunc(slices.Clone(macs), func(mac fabric.MAC) bool { return !packet.IsVRRPMAC(mac) })...)
+	return append([]fabric.MAC(nil), slices.DeleteFunc(slices.Clone(macs), func(mac fabric.MAC) bool { return !fabric.IsVRRPMAC(mac) })...)
 }
 
 // placeholderIP is the broadcast address, which no VM has.
@@ -84,13 +80,13 @@ func (name VMName) GetKey() fabric.Key { return fabric.Key{VNI: name.VNI, MAC: n
 // VMStatus is a hosted VM with its current sequence number and MACs.
 type VMStatus struct {
 	VM
-	State node.VMState `json:"state"`
-	// Cause explains node.VMRefused and node.VMFailed.
+	State VMState `json:"state"`
+	// Cause explains VMRefused and VMFailed.
 	Cause string `json:"cause,omitempty"`
 	// IsDown means that the VM's interface is down or has no carrier, whatever the state of its address. Only ListVMs sets it.
 	IsDown bool `json:"down,omitempty"`
 	// Drops counts the frames of the guest that its port has dropped since the attach, or since the start of the process.
-	Drops portpolicy.Drops `json:"drops,omitempty"`
+	Drops PortDrops `json:"drops,omitempty"`
 }
 
 // VMFilter selects VMs. A zero field selects all.
@@ -157,14 +153,35 @@ const (
 )
 
 // ListProbeTargets returns the IPs of a guest that no switch may know, also between BeginMigration and its end.
-const ListProbeTargets Operation[VMName, []packet.ProbeTarget] = "/v1/vm/migration/targets"
+const ListProbeTargets Operation[VMName, []ProbeTarget] = "/v1/vm/migration/targets"
 
-// AttachVM makes a rack host and announce vm, and returns it with its MAC address.
-func (client *Client) AttachVM(ctx context.Context, vm VM) (VM, error) {
-	return AttachVM.Call(ctx, client, vm)
+// VMState is the state of a VM in its rack.
+type VMState string
+
+// The values of VMState. docs/hosts.md describes each.
+const (
+	VMPending    VMState = "pending"
+	VMDurable    VMState = "durable"
+	VMInactive   VMState = "inactive"
+	VMSuperseded VMState = "superseded"
+	VMRefused    VMState = "refused"
+	VMFailed     VMState = "failed"
+)
+
+// IsActive reports whether a VM in state sends, receives and is announced.
+func (state VMState) IsActive() bool {
+	return state == VMPending || state == VMDurable || state == VMRefused
 }
 
-// DetachVM removes a VM from a rack, and returns it.
-func (client *Client) DetachVM(ctx context.Context, request DetachRequest) (VM, error) {
-	return DetachVM.Call(ctx, client, request)
+// VLANTags holds the outer and the inner tag of a frame, each as its TPID above its VLAN ID. An absent tag is zero.
+type VLANTags [2]uint32
+
+// ProbeTarget is an IP at which a MAC may answer a probe that has Tags.
+type ProbeTarget struct {
+	MAC  fabric.MAC `json:"mac"`
+	IP   fabric.IP  `json:"ip"`
+	Tags VLANTags   `json:"vlan_tags,omitzero"`
 }
+
+// IsTagged reports whether target is on a VLAN.
+func (target ProbeTarget) IsTagged() bool { return target.Tags != VLANTags{} }

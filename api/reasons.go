@@ -1,11 +1,11 @@
-package node
+package api
 
 import (
 	"fmt"
 	"strconv"
 	"strings"
 
-	"bilvane.example/evpn/internal/core/fabric"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // ReasonKind is the stable name of a condition that keeps a node from being settled.

@@ -1,4 +1,6 @@
-package admin
+// Package client calls the admin API of a node, over its Unix socket or with mutual TLS. Any operation of package api
+// takes a Client, as in api.ListVMs.Call(ctx, client, filter).
+package client
 
 import (
 	"bytes"
@@ -13,8 +15,16 @@ import (
 	"strings"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/api/unixsocket"
+)
+
+const (
+	// userAgent differs from that of net/http, by which a node recognizes the command line of 0.3.
+	userAgent = "evpn"
+	// idleTimeout is below the minute after which a node closes an idle connection.
+	idleTimeout = 45 * time.Second
 )
 
 // ErrUnsupported means that the node's role lacks the operation, or that it exists only in a lab.
@@ -39,9 +49,9 @@ type Client struct {
 	http        http.Client
 }
 
-// NewClient returns a client of the node whose admin socket is at socketPath.
-func NewClient(socketPath string) *Client {
-	return newClient("admin socket "+socketPath, func(ctx context.Context) (net.Conn, error) { return dialSocket(ctx, socketPath) })
+// NewUnix returns a client of the node whose admin socket is at socketPath.
+func NewUnix(socketPath string) *Client {
+	return newClient("admin socket "+socketPath, func(ctx context.Context) (net.Conn, error) { return unixsocket.Dial(ctx, socketPath) })
 }
 
 func newClient(description string, dial func(context.Context) (net.Conn, error)) *Client {
@@ -58,7 +68,7 @@ func newClient(description string, dial func(context.Context) (net.Conn, error))
 // It must precede any concurrent use. The connections close once they are idle, before the server's timeout.
 func (client *Client) KeepConnections() {
 	transport := client.http.Transport.(*http.Transport).Clone()
-	transport.DisableKeepAlives, transport.IdleConnTimeout = false, readTimeout*3/4
+	transport.DisableKeepAlives, transport.IdleConnTimeout = false, idleTimeout
 	client.http.Transport = transport
 }
 
@@ -66,42 +76,32 @@ func (client *Client) KeepConnections() {
 type requestContextKey struct{}
 
 // GetStatus returns the state of the process.
-func (client *Client) GetStatus(ctx context.Context) (Status, error) {
-	return GetStatus.Call(ctx, client, Empty{})
+func (client *Client) GetStatus(ctx context.Context) (api.Status, error) {
+	return api.GetStatus.Call(ctx, client, api.Empty{})
 }
 
 // GetPeers returns the BGP sessions of a switch or reflector.
-func (client *Client) GetPeers(ctx context.Context) ([]node.PeerInfo, error) {
-	return GetPeers.Call(ctx, client, Empty{})
+func (client *Client) GetPeers(ctx context.Context) ([]api.PeerInfo, error) {
+	return api.GetPeers.Call(ctx, client, api.Empty{})
 }
 
 // ListRacks returns the query for the Ethernet segments of racks, or for all if racks is empty. If there
 // are more than fit in a request, it also returns all.
-func ListRacks(racks ...fabric.RackID) func(*Client, context.Context) ([]node.EthernetSegmentInfo, error) {
-	if len(racks) > maxRequestSize/16 {
+func ListRacks(racks ...fabric.RackID) func(*Client, context.Context) ([]api.EthernetSegmentInfo, error) {
+	if len(racks) > api.MaxRequestSize/16 {
 		racks = nil
 	}
-	return GetEthernetSegments.Bind(RackFilter{Racks: racks})
+	return Bind(api.GetEthernetSegments, api.RackFilter{Racks: racks})
 }
 
 // GetAddress returns the record of key in a switch or reflector, or nil if it has none.
-func (client *Client) GetAddress(ctx context.Context, key fabric.Key) (*node.AddressInfo, error) {
-	return GetAddress.Call(ctx, client, key)
+func (client *Client) GetAddress(ctx context.Context, key fabric.Key) (*api.AddressInfo, error) {
+	return api.GetAddress.Call(ctx, client, key)
 }
 
 // GetLinks returns the links of a rack process.
-func (client *Client) GetLinks(ctx context.Context) ([]Link, error) {
-	return GetLinks.Call(ctx, client, Empty{})
-}
-
-// Call runs operation on the node of client.
-func (operation Operation[Request, Response]) Call(ctx context.Context, client *Client, request Request) (Response, error) {
-	var response Response
-	body, err := client.Post(ctx, string(operation), request)
-	if err == nil {
-		err = json.Unmarshal(body, &response)
-	}
-	return response, err
+func (client *Client) GetLinks(ctx context.Context) ([]api.Link, error) {
+	return api.GetLinks.Call(ctx, client, api.Empty{})
 }
 
 // Post sends request as JSON to path, and returns the body of a successful response.
@@ -155,5 +155,27 @@ func (client *Client) copyResponse(ctx context.Context, path string, request any
 		return refusalError(bytes.TrimSpace(body))
 	default:
 		return errors.New(strings.TrimSpace(string(body)))
+	}
+}
+
+// AttachVM makes a rack host and announce vm, and returns it with its MAC address.
+func (client *Client) AttachVM(ctx context.Context, vm api.VM) (api.VM, error) {
+	return api.AttachVM.Call(ctx, client, vm)
+}
+
+// DetachVM removes a VM from a rack, and returns it.
+func (client *Client) DetachVM(ctx context.Context, request api.DetachRequest) (api.VM, error) {
+	return api.DetachVM.Call(ctx, client, request)
+}
+
+// CopyBackup writes an archive of a reflector's store to output.
+func (client *Client) CopyBackup(ctx context.Context, request api.BackupRequest, output io.Writer) error {
+	return client.copyResponse(ctx, api.BackupPath, request, output)
+}
+
+// Bind returns a function that calls operation with request on any node.
+func Bind[Request, Response any](operation api.Operation[Request, Response], request Request) func(*Client, context.Context) (Response, error) {
+	return func(client *Client, ctx context.Context) (Response, error) {
+		return operation.Call(ctx, client, request)
 	}
 }

@@ -1,16 +1,13 @@
-// Package admin is a node's admin API: JSON over HTTP on a Unix socket or with mutual TLS, with a typed client.
-// Every operation is a POST whose body is its request.
-package admin
+package api
 
 import (
+	"cmp"
 	"encoding/json"
+	"fmt"
+	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
-	"bilvane.example/evpn/internal/sys/driver"
-	"bilvane.example/evpn/internal/sys/mtls"
-	"bilvane.example/evpn/internal/sys/pki"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // Role is the kind of a node.
@@ -47,18 +44,18 @@ type Status struct {
 	// IsSettled also requires that every session and link is up, and that nothing is pending.
 	IsSettled bool `json:"settled"`
 	// Reasons says why IsSettled is false.
-	Reasons node.Reasons `json:"reasons,omitempty"`
+	Reasons Reasons `json:"reasons,omitempty"`
 	// TemporaryDrains has the Rack of each drain with DrainRequest.IsTemporary.
 	TemporaryDrains []fabric.RackID `json:"temporary_drains,omitempty"`
 	// PermanentDrains has the Rack of each drain without it. A drain that 0.2 has saved is in neither.
 	PermanentDrains []fabric.RackID `json:"permanent_drains,omitempty"`
 	// AddressCount is the number of live addresses in the table, or of VMs in a rack process.
-	AddressCount int             `json:"addresses"`
-	Sockets      driver.Counters `json:"sockets"`
+	AddressCount int            `json:"addresses"`
+	Sockets      SocketCounters `json:"sockets"`
 	// TLS is nil without TLS.
-	TLS *mtls.Counters `json:"tls,omitempty"`
+	TLS *TLSCounters `json:"tls,omitempty"`
 	// Certificate is nil without TLS.
-	Certificate *pki.CertificateStatus `json:"certificate,omitempty"`
+	Certificate *CertificateStatus `json:"certificate,omitempty"`
 	// Disk is nil for a node without a data directory.
 	Disk *DiskSpace `json:"disk,omitempty"`
 	// Detail is the status of the role's state machine, with its counters.
@@ -112,15 +109,41 @@ const LinkRemovalTime = 500 * time.Millisecond
 // LastLinkMessage is in the error of a DrainRequest that needs IsForced.
 const LastLinkMessage = "refusing to drain the last active link"
 
-// Operation is the URL path of a call, with the types of its request and response.
-type Operation[Request, Response any] string
-
 // The operations of every deployment.
 const (
-	GetStatus           Operation[Empty, Status]                          = "/v1/status"
-	SetDrain            Operation[DrainRequest, DrainResult]              = "/v1/drain"
-	GetPeers            Operation[Empty, []node.PeerInfo]                 = "/v1/peers"
-	GetEthernetSegments Operation[RackFilter, []node.EthernetSegmentInfo] = "/v1/ethernet-segments"
-	GetAddress          Operation[fabric.Key, *node.AddressInfo]          = "/v1/address"
-	GetLinks            Operation[Empty, []Link]                          = "/v1/links"
+	GetStatus           Operation[Empty, Status]                     = "/v1/status"
+	SetDrain            Operation[DrainRequest, DrainResult]         = "/v1/drain"
+	GetPeers            Operation[Empty, []PeerInfo]                 = "/v1/peers"
+	GetEthernetSegments Operation[RackFilter, []EthernetSegmentInfo] = "/v1/ethernet-segments"
+	GetAddress          Operation[fabric.Key, *AddressInfo]          = "/v1/address"
+	GetLinks            Operation[Empty, []Link]                     = "/v1/links"
 )
+
+// CheckReadiness returns an error with the node's reasons unless it is serving with a working disk, and with mustSettle also settled.
+func (status *Status) CheckReadiness(mustSettle bool) error {
+	switch {
+	case !status.IsServing:
+		return fmt.Errorf("the node is not serving: %v", status.Reasons)
+	case slices.Contains(status.Reasons, Reason{Kind: ReasonDiskFailing}):
+		return fmt.Errorf("the node cannot acknowledge addresses: %v", status.Reasons)
+	case mustSettle && !status.IsSettled:
+		return fmt.Errorf("the node is not settled: %v", status.Reasons)
+	}
+	return nil
+}
+
+// SessionVersion is the version of the sessions between switches and reflectors. Nodes of different ones refuse each other.
+type SessionVersion uint8
+
+// CheckRestart returns an error if a node of version, which subject names, would come back with next. Either may be unreported.
+func (version SessionVersion) CheckRestart(subject string, next SessionVersion) error {
+	version, next = cmp.Or(version, unreportedSessionVersion), cmp.Or(next, unreportedSessionVersion)
+	if version == next {
+		return nil
+	}
+	return fmt.Errorf("%s has session version %d, which refuses version %d, so a rolling restart would cut nodes off: "+
+		`follow "Upgrade in two halves" in docs/operations.md`, subject, version, next)
+}
+
+// unreportedSessionVersion is that of 0.2 and 0.3, which report none.
+const unreportedSessionVersion SessionVersion = 3

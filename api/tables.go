@@ -1,13 +1,9 @@
-package admin
+package api
 
 import (
-	"context"
 	"fmt"
-	"net/http"
 
-	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/fabric"
-	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/api/fabric"
 )
 
 // MaxListedAddresses bounds AddressFilter.Limit.
@@ -74,59 +70,19 @@ type FreezeRequest struct {
 	KeptRack fabric.RackID   `json:"kept_rack"`
 }
 
-// ConfigRequest makes a node compare the file at the absolute Path with its running configuration.
-type ConfigRequest struct {
-	Path string `json:"path"`
-	// ShouldApply also applies the file, unless a change needs a restart.
-	ShouldApply bool `json:"apply"`
-}
-
-// ConfigResult answers a ConfigRequest or an InstallRequest.
-type ConfigResult struct {
-	Changes   []config.Change `json:"changes"`
-	IsApplied bool            `json:"applied"`
-	// IsFileDifferent compares the content of an InstallRequest with the file that the node starts with.
-	IsFileDifferent bool `json:"file_differs,omitempty"`
-	// FileLimitChanges lead from the limits of that file to those of the content. It is nil for a rack process or an invalid
-	// file, and empty if the limits are equal.
-	FileLimitChanges []config.Change `json:"file_limit_changes,omitzero"`
-	// TemporaryLimits lead from the running limits to those of the content, if applying the content keeps the running ones.
-	TemporaryLimits []config.Change `json:"temporary_limits,omitempty"`
-	// Refusal is the reason why a request with ShouldApply changed nothing.
-	Refusal string `json:"refusal,omitempty"`
-}
-
 // The operations behind the operator's commands. docs/api.md describes them.
 const (
 	ListAddresses      Operation[AddressFilter, []fabric.Address]      = "/v1/addresses"
 	ListBindings       Operation[AddressFilter, []fabric.Binding]      = "/v1/bindings"
 	ListTenantSegments Operation[TenantSegmentFilter, []TenantSegment] = "/v1/tenant-segments"
-	ListChanges        Operation[fabric.Key, []node.AddressChange]     = "/v1/changes"
-	ListElections      Operation[ElectionFilter, []node.Election]      = "/v1/elections"
-	ListBFDSessions    Operation[Empty, []node.BFDSessionInfo]         = "/v1/bfd"
-	ListDuplicates     Operation[Empty, []node.Duplicate]              = "/v1/duplicates"
-	ListDepartures     Operation[Empty, []node.Departure]              = "/v1/departures"
+	ListChanges        Operation[fabric.Key, []AddressChange]          = "/v1/changes"
+	ListElections      Operation[ElectionFilter, []Election]           = "/v1/elections"
+	ListBFDSessions    Operation[Empty, []BFDSessionInfo]              = "/v1/bfd"
+	ListDuplicates     Operation[Empty, []Duplicate]                   = "/v1/duplicates"
+	ListDepartures     Operation[Empty, []Departure]                   = "/v1/departures"
 	FreezeAddress      Operation[FreezeRequest, Empty]                 = "/v1/freeze"
-	TracePacket        Operation[TraceRequest, node.TraceStep]         = "/v1/trace"
+	TracePacket        Operation[TraceRequest, TraceStep]              = "/v1/trace"
 	SelectIngress      Operation[TraceRequest, fabric.RouterID]        = "/v1/ingress"
-	ReadCapture        Operation[CaptureRequest, node.Capture]         = "/v1/capture"
+	ReadCapture        Operation[CaptureRequest, Capture]              = "/v1/capture"
 	LoadConfig         Operation[ConfigRequest, ConfigResult]          = "/v1/config"
 )
-
-// Bind returns a function that calls operation with request on any node.
-func (operation Operation[Request, Response]) Bind(request Request) func(*Client, context.Context) (Response, error) {
-	return func(client *Client, ctx context.Context) (Response, error) {
-		return operation.Call(ctx, client, request)
-	}
-}
-
-// HandleHealth serves GET path with status 200 while check returns nil, and 503 otherwise.
-func (server *Server) HandleHealth(path string, check func() error) {
-	server.mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, _ *http.Request) {
-		if err := check(); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(writer, "ok")
-	})
-}

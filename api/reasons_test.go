@@ -1,4 +1,4 @@
-package node
+package api
 
 import (
 	"os"
@@ -24,7 +24,7 @@ func TestSummaryNamesPeersAndLinks(t *testing.T) {
 }
 
 func TestEveryReasonIsDocumented(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/operations.md")
+	manual, err := os.ReadFile("../docs/operations.md")
 	if err != nil {
 		t.Fatal(err)
 	}

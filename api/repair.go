@@ -1,14 +1,6 @@
-package admin
+package api
 
-import (
-	"context"
-	"errors"
-	"io"
-	"net/http"
-	"time"
-
-	"bilvane.example/evpn/internal/core/fabric"
-)
+import "bilvane.example/evpn/api/fabric"
 
 // RetireRequest makes a reflector withdraw the addresses of Racks, and remove the attachments that
 // unreachable switches have to Racks, and all those of Switches. It is refused if any of them still works.
@@ -56,47 +48,6 @@ const (
 	// RestartProcess makes a node stop after its response, and execute the binary at its path again.
 	RestartProcess Operation[Empty, Empty] = "/v1/restart"
 
-	backupPath = "/v1/backup"
+	// BackupPath takes a BackupRequest, and returns a gzipped tar archive.
+	BackupPath = "/v1/backup"
 )
-
-// HandleBackup serves the archive that write produces. An error after its first byte aborts the connection,
-// so that a client cannot take a part for the whole.
-func (server *Server) HandleBackup(write func(context.Context, BackupRequest, io.Writer) error) {
-	server.mux.HandleFunc("POST "+backupPath, func(writer http.ResponseWriter, httpRequest *http.Request) {
-		request, isValid := readRequest[BackupRequest](writer, httpRequest, maxInstallSize)
-		if !isValid {
-			return
-		}
-		output := &responseOutput{writer: writer}
-		var err error
-		runHandler(httpRequest.Context(), func() { err = write(httpRequest.Context(), request, output) })
-		switch {
-		case err != nil && output.isStarted:
-			server.logger.Warn("backup aborted", "error", err)
-			panic(http.ErrAbortHandler)
-		case err != nil:
-			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
-		}
-	})
-}
-
-type responseOutput struct {
-	writer    http.ResponseWriter
-	isStarted bool
-}
-
-func (output *responseOutput) Write(data []byte) (int, error) {
-	output.isStarted = true
-	// A client that has stopped reading would prevent every later backup.
-	controller := http.NewResponseController(output.writer)
-	if err := controller.SetWriteDeadline(time.Now().Add(readTimeout)); err != nil {
-		return 0, err
-	}
-	count, err := output.writer.Write(data)
-	return count, errors.Join(err, controller.SetWriteDeadline(time.Time{}))
-}
-
-// CopyBackup writes an archive of a reflector's store to output.
-func (client *Client) CopyBackup(ctx context.Context, request BackupRequest, output io.Writer) error {
-	return client.copyResponse(ctx, backupPath, request, output)
-}

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+)
+
+// MaxIPs bounds Policy.IPs.
+const MaxIPs = fabric.MaxDeclaredIPs
+
+// Policy is what an operator declares about a port. Without IPs it permits every frame. Copies share IPs, so its
+// elements are never changed.
+type Policy struct {
+	// IPs holds the only addresses that the guest may use and claim, besides the link-local one of each of its MACs.
+	IPs                        []fabric.IP `json:"ips,omitempty"`
+	AllowsDHCPServer           bool        `json:"allow_dhcp_server,omitempty"`
+	AllowsRouterAdvertisements bool        `json:"allow_router_advertisements,omitempty"`
+}
+
+// IsRestrictive reports whether policy declares any IP.
+func (policy *Policy) IsRestrictive() bool { return len(policy.IPs) > 0 }
+
+// Declares reports whether ip is one of policy.IPs.
+func (policy *Policy) Declares(ip fabric.IP) bool { return slices.Contains(policy.IPs, ip) }
+
+// PermitsAnnouncement reports whether a rack may announce ip, which is zero for none, on behalf of the guest.
+func (policy *Policy) PermitsAnnouncement(ip fabric.IPv4) bool {
+	return ip == 0 || !policy.IsRestrictive() || policy.Declares(ip.ToIP())
+}
+
+// Validate checks policy for a VM with the setting ip, which may be zero.
+func (policy *Policy) Validate(ip fabric.IPv4) error {
+	if len(policy.IPs) > MaxIPs {
+		return fmt.Errorf("ips has %d addresses, expected at most %d", len(policy.IPs), MaxIPs)
+	}
+	for _, declared := range policy.IPs {
+		if !declared.IsUnicast() {
+			return fmt.Errorf("ips has %v, expected unicast addresses", declared)
+		}
+	}
+	if !policy.PermitsAnnouncement(ip) {
+		return fmt.Errorf("ip is %v, expected one of ips", ip)
+	}
+	return nil
+}
+
+// IsEqualPolicy ignores the order and repetitions of IPs.
+func IsEqualPolicy(policy, other *Policy) bool {
+	includes := func(left, right *Policy) bool {
+		return !slices.ContainsFunc(right.IPs, func(ip fabric.IP) bool { return !left.Declares(ip) })
+	}
+	return policy.AllowsDHCPServer == other.AllowsDHCPServer && policy.AllowsRouterAdvertisements == other.AllowsRouterAdvertisements &&
+		includes(policy, other) && includes(other, policy)
+}
+
+// PortDropReason is why a port drops a frame of its guest.
+type PortDropReason string
+
+const (
+	// DropSourceMAC is a source that the port may not use.
+	DropSourceMAC PortDropReason = "source_mac"
+	// DropSourceIP is an IP packet from an address that the policy does not permit.
+	DropSourceIP PortDropReason = "source_ip"
+	// DropNeighborClaim is ARP or neighbor discovery that names such an IP, or another MAC, as its sender's.
+	DropNeighborClaim PortDropReason = "neighbor_claim"
+	// DropDHCPServer is a DHCP server's or relay's message without Policy.AllowsDHCPServer.
+	DropDHCPServer PortDropReason = "dhcp_server"
+	// DropRouterAdvertisement is a router advertisement or IPv6 redirect without Policy.AllowsRouterAdvertisements.
+	DropRouterAdvertisement PortDropReason = "router_advertisement"
+	// DropMalformed is a frame whose sender cannot be decoded.
+	DropMalformed PortDropReason = "malformed"
+	// DropLinkConstrained is a destination that no bridge forwards (IEEE 802.1Q). It applies to every port.
+	DropLinkConstrained PortDropReason = "link_constrained"
+	// DropFrameSize is a frame without an Ethernet header, or one that does not fit the underlay. It applies to every port.
+	DropFrameSize PortDropReason = "frame_size"
+)
+
+// PortDrops counts the dropped frames of one port. It has no entry for a reason that has not occurred.
+type PortDrops map[PortDropReason]uint64
+
+// Add counts one frame.
+func (drops *PortDrops) Add(reason PortDropReason) {
+	if *drops == nil {
+		*drops = PortDrops{}
+	}
+	(*drops)[reason]++
+}
