@@ -45,6 +45,7 @@ func (flag faultFlag) getName() string {
 
 var faultFlags = []faultFlag{
 	{"target.role", "`ROLE` of the target: switch, reflector, rack, link or any (the default depends on ACTION)"},
+	{"target.region", "only targets in region `N`"},
 	{"target.site", "only targets in site `N`"},
 	{"target.rack", "only targets of rack `N`"},
 	{"target.index", "only the targets with these `INDEXES`, such as 3 or 0,2"},
@@ -86,7 +87,7 @@ func parseFaultFlags(command *cobra.Command, source *scenario.Scenario, action s
 		}
 	}
 	if len(targetEntries) == 0 {
-		return scenario.Fault{}, errors.New("no target: expected at least one of --role, --site, --rack, --index, --df and --count")
+		return scenario.Fault{}, errors.New("no target: expected at least one of --role, --region, --site, --rack, --index, --df and --count")
 	}
 	entries = append(entries, "target: {"+strings.Join(targetEntries, ", ")+"}")
 	fault, err := source.ParseFault("command line", []byte(strings.Join(entries, "\n")))

@@ -17,6 +17,7 @@ func TestDrawnScenarioSurvivesSaving(t *testing.T) {
 		{50, 20 * time.Second, FocusRecovery}, {4, time.Second, FocusExtreme}, {50, 20 * time.Second, FocusExtreme},
 		{4, time.Second, FocusLoss}, {50, 20 * time.Second, FocusLoss}, {4, time.Second, FocusSplit}, {50, 20 * time.Second, FocusSplit},
 		{4, time.Second, FocusSaturation}, {50, 20 * time.Second, FocusSaturation}, {4, time.Second, FocusTimers},
+		{4, time.Second, FocusRegions}, {50, 20 * time.Second, FocusRegions},
 		{4, time.Second, FocusDense}, {50, 20 * time.Second, FocusDense}, {4, time.Second, FocusLarge}, {50, 20 * time.Second, FocusLarge},
 	} {
 		for seed := range uint64(50) {
@@ -139,7 +140,7 @@ func TestDenseAndLargeFocusesCoverTheirRanges(t *testing.T) {
 
 func TestUnknownFocusIsRejected(t *testing.T) {
 	var focus Focus
-	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging dense extreme large loss paths recovery saturation split timers]") {
+	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging dense extreme large loss paths recovery regions saturation split timers]") {
 		t.Errorf("got error %v, expected one that lists the names", err)
 	}
 }

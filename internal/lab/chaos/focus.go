@@ -36,6 +36,8 @@ const (
 	FocusLarge Focus = "large"
 	// FocusTimers scales the nodes' internal timers and bounds, under the general faults.
 	FocusTimers Focus = "timers"
+	// FocusRegions groups small sites into distant regions, and cuts one region off in half of the scenarios.
+	FocusRegions Focus = "regions"
 )
 
 // bias is how a Focus changes the general distribution.
@@ -74,6 +76,7 @@ var biases = map[Focus]bias{
 	FocusDense:      {actions: actions, extraListCount: 2},
 	FocusLarge:      {actions: actions, adjustScenario: (*generator).adjustForSize},
 	FocusTimers:     {actions: actions, adjustScenario: (*generator).adjustForTimers},
+	FocusRegions:    {actions: actions, adjustScenario: (*generator).adjustForRegions, drawLongFaults: (*generator).drawRegionFaults, wideTargetShare: 0.1},
 }
 
 var pathActions = []scenario.Action{
@@ -139,6 +142,24 @@ func (source *generator) adjustForExtremes(drawn *scenario.Scenario) {
 	load.CrossSiteMoves = drawChoice(source, 0, 0.1, 1)
 	load.RacingMoves = drawChoice(source, 0, 0.05, 1)
 	load.ChurnPerSecond *= drawChoice(source, 0, 1, 10.0)
+}
+
+func (source *generator) adjustForRegions(drawn *scenario.Scenario) {
+	size := &drawn.Topology
+	size.Sites = min(size.Switches/2, referenceSites)
+	size.Regions = source.drawInt(2, max(2, size.Sites/2))
+	size.ReflectorsPerSite = drawChoice(source, 1, 2)
+	size.Racks = max(size.Racks, size.Sites)
+	size.SiteRTT = time.Duration(drawChoice(source, 0, 2, 2, 10)) * time.Millisecond
+	size.RegionRTT = time.Duration(drawChoice(source, 20, 80, 150, 150)) * time.Millisecond
+}
+
+func (source *generator) drawRegionFaults() []scenario.Fault {
+	if source.drawBool(0.5) {
+		return nil
+	}
+	region := scenario.Target{Role: scenario.RoleAny, Region: new(source.IntN(source.topology.Regions))}
+	return []scenario.Fault{source.drawLongFault(scenario.ActionPartition, region)}
 }
 
 func (source *generator) adjustForSize(drawn *scenario.Scenario) {

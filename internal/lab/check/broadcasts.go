@@ -111,7 +111,7 @@ func (w *worker) checkConsecutiveLosses(id fabric.RackID, losses []broadcastLoss
 // had a physical path and met no re-election.
 func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []broadcastLoss) []broadcastLoss {
 	target, broadcasts, isMismatched := &w.racks[id], host.segment.broadcasts, false
-	flightTime := flightGracePeriod + w.oracle.SiteRTT
+	flightTime := flightGracePeriod + w.oracle.getLongestRTT()
 	for _, index := range broadcasts[sort.Search(len(broadcasts), func(index int) bool { return w.packets[broadcasts[index]].sentAt >= host.start }):] {
 		sent := &w.packets[index]
 		if sent.sentAt >= host.end {

@@ -53,10 +53,7 @@ func (c *checker) isHealBrief(node, source *router, heal interval) bool {
 // way back to node from the chain's last relay. A direct session has no relay.
 func (c *checker) measureEvidenceTime(state *network, node, source *router) time.Duration {
 	getDelay := func(from, to *router) time.Duration {
-		if from.Site == to.Site {
-			return state.routers[from.index].delay
-		}
-		return state.routers[from.index].delay + c.oracle.SiteRTT/2
+		return state.routers[from.index].delay + c.oracle.getDelay(&from.Node, &to.Node)
 	}
 	isSession := func(a, b *router) bool {
 		return (a.isReflector && b.isReflector || slices.Contains(a.reflectors, b) || slices.Contains(b.reflectors, a)) && state.isHopWorking(a, b)
@@ -86,7 +83,7 @@ func (c *checker) measureRoundTrip(state *network, node, source *router) time.Du
 			relayDelay = max(relayDelay, state.routers[relay.index].delay)
 		}
 	}
-	return c.oracle.SiteRTT + state.routers[node.index].delay + state.routers[source.index].delay + 2*relayDelay
+	return c.oracle.getLongestRTT() + state.routers[node.index].delay + state.routers[source.index].delay + 2*relayDelay
 }
 
 // hasChain reports whether configured sessions through running reflectors join node to source. The kill of node

@@ -121,7 +121,7 @@ func (c *routerCheck) getTransitTime(at fabric.Instant) time.Duration {
 			delay = max(delay, state.routers[reflector.index].delay)
 		}
 	}
-	return transitGracePeriod + c.oracle.SiteRTT + 2*min(delay, maxHopDelay)
+	return transitGracePeriod + c.oracle.getLongestRTT() + 2*min(delay, maxHopDelay)
 }
 
 // findReachableCopy returns a router that state joins to the checked one, and for whose table or disk

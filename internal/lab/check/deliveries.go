@@ -102,7 +102,7 @@ func (c *checker) attributeLoss(sent *packet, results *findings, output *report.
 	if !isKnown {
 		return
 	}
-	vm, flight := &c.vms[index], interval{sent.sentAt, sent.sentAt.Add(flightGracePeriod + c.oracle.SiteRTT)}
+	vm, flight := &c.vms[index], interval{sent.sentAt, sent.sentAt.Add(flightGracePeriod + c.oracle.getLongestRTT())}
 	destination := vm.getRackAt(sent.sentAt)
 	if c.isRackMissing(destination) {
 		return

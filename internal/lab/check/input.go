@@ -38,7 +38,21 @@ type Oracle struct {
 	AddressTimeout     time.Duration
 	TombstoneRetention time.Duration
 	RecoveryTimeout    time.Duration
-	SiteRTT            time.Duration
+	// SiteRTT is the round trip between two sites. RegionRTT replaces it between two regions, if it is longer.
+	SiteRTT, RegionRTT time.Duration
+}
+
+func (oracle *Oracle) getLongestRTT() time.Duration { return max(oracle.SiteRTT, oracle.RegionRTT) }
+
+// getDelay returns the one-way delay between a and b without faults.
+func (oracle *Oracle) getDelay(a, b *Node) time.Duration {
+	switch {
+	case a.Site == b.Site:
+		return 0
+	case a.Region == b.Region:
+		return oracle.SiteRTT / 2
+	}
+	return oracle.getLongestRTT() / 2
 }
 
 // Node is a switch or a reflector.
@@ -48,6 +62,7 @@ type Node struct {
 	Site fabric.SiteID
 	// Reflectors lists the configured sessions of a switch. Reflectors form a full mesh.
 	Reflectors []fabric.RouterID
+	Region     int
 }
 
 // Rack is one Ethernet segment.

@@ -81,8 +81,7 @@ type network struct {
 	hopLimits
 	// isStarved means that the processes lack CPU time. No hop works then.
 	isStarved bool
-	// siteDelay is at most maxHopDelay, because distance alone is no fault and breaks no path.
-	siteDelay time.Duration
+	oracle    *Oracle
 	routers   []routerState
 	// links holds each link's impairment, and is nil if there is none. A dead link has loss 1.
 	links      []impairment
@@ -105,7 +104,7 @@ func (m *model) buildTimeline(conditions []condition, limits hopLimits) timeline
 	for index := range result {
 		state := &network{
 			interval: interval{boundaries[index], boundaries[index+1]}, hopLimits: limits,
-			siteDelay: min(m.oracle.SiteRTT/2, maxHopDelay), routers: make([]routerState, len(m.routers)),
+			oracle: m.oracle, routers: make([]routerState, len(m.routers)),
 		}
 		for _, current := range conditions {
 			if current.contains(state.start) {
@@ -198,9 +197,8 @@ func (n *network) canExchange(a, b *router) bool {
 func (n *network) isHopWorking(a, b *router) bool {
 	first, second := &n.routers[a.index], &n.routers[b.index]
 	hop := impairment{max(first.delay, second.delay), max(first.loss, second.loss)}
-	if a.Site != b.Site {
-		hop.delay += n.siteDelay
-	}
+	// Distance alone is no fault and breaks no path.
+	hop.delay += min(n.oracle.getDelay(&a.Node, &b.Node), maxHopDelay)
 	return n.isWithinLimits(hop) && !n.isPartitioned(a, b)
 }
 

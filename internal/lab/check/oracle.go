@@ -18,7 +18,7 @@ func NewOracle(schedule *plan.Plan) *Oracle {
 	}
 	convertNodes := func(nodes []topology.Node) (converted []Node) {
 		for _, source := range nodes {
-			converted = append(converted, Node{source.RouterID, source.Name, source.Site, getRouterIDs(source.Reflectors)})
+			converted = append(converted, Node{source.RouterID, source.Name, source.Site, getRouterIDs(source.Reflectors), source.Region})
 		}
 		return converted
 	}
@@ -26,7 +26,7 @@ func NewOracle(schedule *plan.Plan) *Oracle {
 	oracle := &Oracle{
 		Switches: convertNodes(layout.Switches), Reflectors: convertNodes(layout.Reflectors),
 		VMs: make([]VM, schedule.CountVMs()), Events: make([]Event, len(schedule.Events)),
-		IsImportAll: settings.Import == "all", AddressTimeout: settings.AddressTimeout, SiteRTT: settings.SiteRTT,
+		IsImportAll: settings.Import == "all", AddressTimeout: settings.AddressTimeout, SiteRTT: settings.SiteRTT, RegionRTT: settings.RegionRTT,
 		TombstoneRetention: settings.TombstoneRetention, RecoveryTimeout: settings.RecoveryTimeout, HasScaledTimers: len(layout.Scenario.Timers) > 0,
 	}
 	for _, rack := range layout.Racks {

@@ -20,7 +20,7 @@ func (c *checker) reportPreparedMoves(output *report.Report) {
 	}
 	for index := range c.packets {
 		sent := &c.packets[index]
-		flight := interval{sent.sentAt, sent.sentAt.Add(flightGracePeriod + c.oracle.SiteRTT)}
+		flight := interval{sent.sentAt, sent.sentAt.Add(flightGracePeriod + c.oracle.getLongestRTT())}
 		racks := c.listPreparedRacks(sent, flight)
 		if racks == nil || !c.isSourceSettled(sent) || slices.ContainsFunc(racks, c.isRackMissing) {
 			continue

@@ -135,7 +135,7 @@ const connectionGracePeriod = 200 * time.Millisecond
 func (c *checker) listConnectionConditions() (conditions []condition) {
 	for _, current := range c.reflectors {
 		for _, process := range current.incarnations[1:] {
-			connectedAt := min(process.start.Add(connectionGracePeriod+3*c.oracle.SiteRTT), process.getServingStart(), process.end)
+			connectedAt := min(process.start.Add(connectionGracePeriod+3*c.oracle.getLongestRTT()), process.getServingStart(), process.end)
 			conditions = append(conditions, condition{interval: interval{process.start, connectedAt}, router: current, phase: flagUnsynchronized})
 		}
 	}

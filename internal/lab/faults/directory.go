@@ -21,24 +21,31 @@ const (
 type Node struct {
 	Endpoint fabric.Endpoint `json:"endpoint"`
 	Role     Role            `json:"role"`
-	// Site and RouterID are set for a switch or a reflector.
+	// Site, Region and RouterID are set for a switch or a reflector.
 	Site     fabric.SiteID   `json:"site,omitempty"`
+	Region   int             `json:"region,omitempty"`
 	RouterID fabric.RouterID `json:"router_id,omitempty"`
 	// Racks is set for a RackHost.
 	Racks []fabric.RackID `json:"racks,omitempty"`
 }
 
+// RoundTrips holds the emulated round trips between two sites of one region, and between two regions.
+type RoundTrips struct {
+	Site   time.Duration `json:"site_rtt"`
+	Region time.Duration `json:"region_rtt,omitempty"`
+}
+
 // Directory is the part of the conditions that is constant during a run. It is immutable, so
 // emulators may share one.
 type Directory struct {
-	siteRTT    time.Duration
+	roundTrips RoundTrips
 	nodes      []Node
 	byEndpoint map[fabric.Endpoint]*Node
 }
 
-// NewDirectory indexes nodes. siteRTT is the emulated round trip between two sites.
-func NewDirectory(nodes []Node, siteRTT time.Duration) *Directory {
-	directory := &Directory{siteRTT: siteRTT, nodes: nodes, byEndpoint: make(map[fabric.Endpoint]*Node, len(nodes))}
+// NewDirectory indexes nodes.
+func NewDirectory(nodes []Node, roundTrips RoundTrips) *Directory {
+	directory := &Directory{roundTrips: roundTrips, nodes: nodes, byEndpoint: make(map[fabric.Endpoint]*Node, len(nodes))}
 	for index := range nodes {
 		directory.byEndpoint[nodes[index].Endpoint] = &nodes[index]
 	}
@@ -60,7 +67,10 @@ func (directory *Directory) getSiteDelay(first, second *Node) time.Duration {
 	if !first.isRouter() || !second.isRouter() || first.Site == second.Site {
 		return 0
 	}
-	return directory.siteRTT / 2
+	if first.Region != second.Region {
+		return directory.roundTrips.Region / 2
+	}
+	return directory.roundTrips.Site / 2
 }
 
 func (node *Node) isRouter() bool { return node.Role == Switch || node.Role == Reflector }

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,8 +29,8 @@ const (
 )
 
 type directoryDocument struct {
-	SiteRTT time.Duration `json:"site_rtt"`
-	Nodes   []Node        `json:"nodes"`
+	RoundTrips
+	Nodes []Node `json:"nodes"`
 }
 
 func (directory *Directory) getGenerationFileSize() int {
@@ -58,7 +57,7 @@ func openLabFiles(labDirectory string) (*labFiles, error) {
 	if err := json.Unmarshal(data, &document); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
-	files := &labFiles{labDirectory: labDirectory, directory: NewDirectory(document.Nodes, document.SiteRTT)}
+	files := &labFiles{labDirectory: labDirectory, directory: NewDirectory(document.Nodes, document.RoundTrips)}
 	if files.file, err = os.OpenFile(filepath.Join(labDirectory, generationFile), os.O_RDWR, 0); err != nil {
 		return nil, fmt.Errorf("open lab conditions: %w", err)
 	}

@@ -95,7 +95,7 @@ func newFixture(test *testing.T, self int, faults ...Fault) *fixture {
 		result.faults.Add(fault)
 	}
 	result.Emulator = NewEmulator(Options{
-		Directory: NewDirectory(testNodes, 20*time.Millisecond), Source: &result.faults,
+		Directory: NewDirectory(testNodes, RoundTrips{Site: 20 * time.Millisecond}), Source: &result.faults,
 		Self: testNodes[self].Endpoint, Network: &result.log, Seed: 1,
 	})
 	result.Attach(&result.log, result.log.getCallbacks())

@@ -25,7 +25,7 @@ type Publisher struct {
 
 // CreatePublisher writes directory and an empty list of faults to labDirectory, before nodes start.
 func CreatePublisher(labDirectory string, directory *Directory) (*Publisher, error) {
-	nodes, err := json.Marshal(directoryDocument{directory.siteRTT, directory.nodes})
+	nodes, err := json.Marshal(directoryDocument{directory.roundTrips, directory.nodes})
 	err = errors.Join(err,
 		replaceFile(filepath.Join(labDirectory, directoryFile), nodes),
 		replaceFile(filepath.Join(labDirectory, faultsFile), nil),

@@ -97,7 +97,7 @@ func (live *liveNode) waitForCarrier(expected bool) {
 
 func createLab(test *testing.T, nodes ...Node) (string, *Publisher) {
 	labDirectory := test.TempDir()
-	publisher, err := CreatePublisher(labDirectory, NewDirectory(nodes, 20*time.Millisecond))
+	publisher, err := CreatePublisher(labDirectory, NewDirectory(nodes, RoundTrips{Site: 20 * time.Millisecond}))
 	requireNoError(test, err)
 	test.Cleanup(func() { requireNoError(test, publisher.Close()) })
 	return labDirectory, publisher

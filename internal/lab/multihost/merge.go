@@ -57,7 +57,9 @@ func Check(records []*Record, externalFaultsPath string) (*report.Report, error)
 		}
 	}
 	input := &check.Input{Oracle: check.NewOracle(m.schedule), Run: &m.run, Missing: m.listMissing()}
-	input.Oracle.SiteRTT += time.Duration(hosts.RoundTrip.Max * float64(time.Millisecond))
+	measuredRTT := time.Duration(hosts.RoundTrip.Max * float64(time.Millisecond))
+	input.Oracle.SiteRTT += measuredRTT
+	input.Oracle.RegionRTT += measuredRTT
 	if input.Logs, err = m.decodeLogs(); err != nil {
 		return nil, err
 	}

@@ -14,12 +14,13 @@ import (
 func NewDirectory(layout *topology.Topology) *faults.Directory {
 	nodes := make([]faults.Node, len(layout.Nodes))
 	for index, node := range layout.Nodes {
-		nodes[index] = faults.Node{Endpoint: node.Endpoint, Role: faults.Role(node.Role), Site: node.Site, RouterID: node.RouterID}
+		nodes[index] = faults.Node{Endpoint: node.Endpoint, Role: faults.Role(node.Role), Site: node.Site, Region: node.Region, RouterID: node.RouterID}
 		if node.Role == scenario.RoleRack {
 			nodes[index].Racks = node.Racks
 		}
 	}
-	return faults.NewDirectory(nodes, layout.Scenario.Topology.SiteRTT)
+	size := &layout.Scenario.Topology
+	return faults.NewDirectory(nodes, faults.RoundTrips{Site: size.SiteRTT, Region: size.GetLongestRTT()})
 }
 
 // ConvertToCondition returns fault as the nodes' fault hooks apply it. It reports false for kill

@@ -290,7 +290,7 @@ func (probes *neighborCache) steerFlow(flow *Flow, rack *topology.Rack, position
 func (probes *neighborCache) addFinalFlows(changed map[topology.VMID]fabric.RackID) {
 	plan := probes.plan
 	template := Flow{Fault: NoFault, IsBroadcast: true, Start: plan.SettledAt, End: plan.SettledAt + finalFlowTime, Interval: finalFlowInterval}
-	plan.End = template.End + plan.Topology.Scenario.Topology.SiteRTT + finalDrainTime
+	plan.End = template.End + plan.Topology.Scenario.Topology.GetLongestRTT() + finalDrainTime
 	isUnchanged := func(id topology.VMID) bool {
 		_, isChanged := changed[id]
 		return !isChanged

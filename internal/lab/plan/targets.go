@@ -97,11 +97,15 @@ func matchesIndex(indexes scenario.Indexes, index int) bool {
 
 func matchesValue(filter *int, value int) bool { return filter == nil || *filter == value }
 
+func (resolver *Resolver) matchesSite(target *scenario.Target, site fabric.SiteID) bool {
+	return matchesValue(target.Site, int(site)) && matchesValue(target.Region, resolver.layout.Scenario.Topology.GetRegion(int(site)))
+}
+
 func (resolver *Resolver) matchRacks(target *scenario.Target, indexes scenario.Indexes) []fabric.RackID {
 	var racks []fabric.RackID
 	for index := range resolver.layout.Racks {
 		rack := &resolver.layout.Racks[index]
-		if matchesValue(target.Site, int(rack.Site)) && matchesValue(target.Rack, index) && matchesIndex(indexes, index) {
+		if resolver.matchesSite(target, rack.Site) && matchesValue(target.Rack, index) && matchesIndex(indexes, index) {
 			racks = append(racks, rack.ID)
 		}
 	}
@@ -142,7 +146,7 @@ func (resolver *Resolver) matchNodes(target *scenario.Target, active []Fault) []
 			isMatch = node.Site == layout.Racks[*target.Rack].Site
 		}
 		if isMatch && (target.Role == scenario.RoleAny || target.Role == node.Role) &&
-			matchesValue(target.Site, int(node.Site)) && matchesIndex(target.Index, node.Index) {
+			resolver.matchesSite(target, node.Site) && matchesIndex(target.Index, node.Index) {
 			nodes = append(nodes, node.ID)
 		}
 	}

@@ -84,6 +84,9 @@ func (check *validator) checkScenario() error {
 
 func (check *validator) checkTopology(size *Topology) {
 	requireRange(check, "topology.sites", size.Sites, 1, 1000)
+	if size.Regions != 0 || check.hasKey("topology.regions") {
+		requireRange(check, "topology.regions", size.Regions, 1, size.Sites)
+	}
 	requireRange(check, "topology.reflectors_per_site", size.ReflectorsPerSite, 1, 8)
 	requireRange(check, "topology.switches", size.Switches, 1, maxRouters-size.Sites*size.ReflectorsPerSite)
 	check.require(size.Switches >= size.Sites, "topology.switches", "%d is below the number of sites, %d", size.Switches, size.Sites)
@@ -107,6 +110,8 @@ func (check *validator) checkTopology(size *Topology) {
 	check.require(large.Count < size.Racks || large.VMs == 0 || large.Count*large.VMs == size.VMs, "topology.large_racks.count",
 		"all %d racks are large, which leaves no rack for the other %d VMs", size.Racks, size.VMs-large.Count*large.VMs)
 	requireRange(check, "topology.site_rtt", size.SiteRTT, 0, 10*time.Second)
+	requireRange(check, "topology.region_rtt", size.RegionRTT, 0, 10*time.Second)
+	check.require(size.RegionRTT == 0 || size.Regions > 1, "topology.region_rtt", "needs topology.regions of at least 2")
 	requireRange(check, "topology.address_timeout", size.AddressTimeout, 100*time.Millisecond, maxDuration)
 	requireRange(check, "topology.tombstone_retention", size.TombstoneRetention, time.Second, maxDuration)
 	requireRange(check, "topology.segment_hold_down", size.SegmentHoldDown, time.Millisecond, maxDuration)
@@ -182,6 +187,10 @@ func (check *validator) checkFault(prefix string, fault *Fault) {
 func (check *validator) checkTarget(prefix string, target *Target, roles []Role) {
 	size := &check.scenario.Topology
 	check.require(slices.Contains(roles, target.Role), prefix+"role", "the action does not apply to %q: expected one of %v", target.Role, roles)
+	if target.Region != nil {
+		requireRange(check, prefix+"region", *target.Region, 0, max(1, size.Regions)-1)
+		check.require(target.Site == nil && target.Rack == nil, prefix+"region", "expected at most one of region and site or rack")
+	}
 	if target.Site != nil {
 		requireRange(check, prefix+"site", *target.Site, 0, size.Sites-1)
 	}

@@ -61,7 +61,7 @@ func (topology *Topology) addNodes(basePort uint16) {
 		id := NodeID(len(topology.Nodes))
 		topology.Nodes = append(topology.Nodes, Node{
 			ID: id, Role: role, Index: index, Name: prefix + strconv.Itoa(index),
-			Site: fabric.SiteID(site), RouterID: routerID,
+			Site: fabric.SiteID(site), Region: size.GetRegion(site), RouterID: routerID,
 			Endpoint: fabric.Endpoint{IP: loopback, Port: basePort + PortsPerNode*uint16(id)},
 		})
 	}

@@ -27,6 +27,8 @@ type Node struct {
 	// Name is reflector-N, switch-N or rackhost-N, where N is Index.
 	Name string
 	Site fabric.SiteID
+	// Region is that of Site.
+	Region int
 	// RouterID is zero for a rack host.
 	RouterID fabric.RouterID
 	Endpoint fabric.Endpoint

@@ -122,6 +122,7 @@ func TestInvalidInventoryNamesLineAndKey(t *testing.T) {
 		{"100-199", "100-199, 5", ":11: rack_processes[0].racks[0].segments[1]: expected disjoint"},
 		{"id: 2,", "id: 2, segments: [200],", ":12: rack_processes[0].racks[1].vms[0].vni: VNI 100 is not in the segments of rack 2"},
 		{"vni: 100", "vni: 0", ":12: rack_processes[0].racks[1].vms[0].vni:"},
+		{"10.0.0.1,", "10.0.0.1, region: 2,", ":14: switches[0].region: expected 0, the region of the earlier nodes of site 1, got 2"},
 		{"10.0.0.2,", "10.255.0.1,", ":15: switches[1].router_id: 10.255.0.1 is already used"},
 		{"site: 0", "zone: 0", ":4: reflectors[0].zone: unknown key"},
 	} {

@@ -62,6 +62,8 @@ type router struct {
 	Listen   fabric.Endpoint `yaml:"listen"`
 	RouterID fabric.RouterID `yaml:"router_id"`
 	Site     fabric.SiteID   `yaml:"site"`
+	// Region groups sites that are close to each other. All nodes of a site have the same.
+	Region uint16 `yaml:"region"`
 }
 
 type routeReflector struct {
@@ -113,7 +115,7 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 		return nil, err
 	}
 	source.path, source.text, source.loadedText, source.document = path, data, data, document
-	check := validator{document: document, firstPaths: map[any]string{}, validName: regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)}
+	check := validator{document: document, firstPaths: map[any]string{}, siteRegions: map[fabric.SiteID]uint16{}, validName: regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)}
 	check.requireSettings(source)
 	for index, node := range source.Reflectors {
 		check.requireRouter(fmt.Sprintf("reflectors[%d]", index), node.Router)
@@ -174,8 +176,9 @@ type validator struct {
 	document  *config.Document
 	validName *regexp.Regexp
 	// firstPaths maps each value that must be unique, with its type, to its key path.
-	firstPaths map[any]string
-	err        error
+	firstPaths  map[any]string
+	siteRegions map[fabric.SiteID]uint16
+	err         error
 }
 
 func (check *validator) require(isValid bool, path, format string, arguments ...any) {
@@ -232,6 +235,9 @@ func (check *validator) requireRouter(prefix string, node router) {
 	check.requireProcess(prefix, node.Name, node.Listen)
 	check.require(node.RouterID != 0, prefix+".router_id", "required: expected an IPv4 address such as 10.0.0.1")
 	check.requireUnique(prefix+".router_id", node.RouterID)
+	region, isKnown := check.siteRegions[node.Site]
+	check.require(!isKnown || region == node.Region, prefix+".region", "expected %d, the region of the earlier nodes of site %d, got %d", region, node.Site, node.Region)
+	check.siteRegions[node.Site] = node.Region
 }
 
 func (check *validator) requireReferences(path string, names []string, indexes map[string]int, role string) {
