@@ -14,7 +14,7 @@ The rule is now: time may cause a wait, and a live record leaves a table only on
 | cost per record | 8 bytes in memory, on the wire and on disk | none |
 | cost per reflector process | an entry in every vector, for ever | none |
 | the six scenarios and two seeds, 10 streams each | no wrong answer, 1 late run | see below |
-| `known/k13_informed_switch_lacks_segment` | fails: the floor is known to every switch, and a vector only to the importers | passes |
+| `recovery/k13_informed_switch_lacks_segment` | fails: the floor is known to every switch, and a vector only to the importers | passes |
 | dense seeds 300000000 to 300000399 with a retention of 1.5 s: wrong, late | 3, 13 | 3 of the kind below in those 400 and none in the next 200; 29 of the 600 late |
 | size | 450 lines without bindings, an upgrade, shared vectors or the wait for a rack | 1,310 lines added and 720 removed, with all of those |
 
@@ -40,7 +40,7 @@ The first build had gaps, and kept every record without evidence whose rack had 
 | A reflector that finds itself behind keeps its skips, and flushes its sources again instead of recovering | `join-waits-for-second-recovery` | the second recovery takes 1.4 s instead of 3.9 s; 9 of 10 streams wrong before, 1 after |
 | A table keeps its history across that, and histories are joined | the same | none of 30 |
 | Any instant at which the record was held counts, and not only the holder's verified time; a rack's earlier answer counts; inquiries start before the last flush | the 9 seeds | 1 of them remained |
-| A switch remembers the arrival of a late claim, and offers a table again that falls behind | `known/new_history_sweeps_only_copy` | a pending record had reached no reflector, which then denied it |
+| A switch remembers the arrival of a late claim, and offers a table again that falls behind | `recovery/new_history_sweeps_only_copy` | a pending record had reached no reflector, which then denied it |
 | A tombstone on a switch answers an inquiry | the explorer, in 59 steps | |
 | An inquiry makes a joining switch probe too | seed 300000084 | the rack had denied live VMs |
 | A rack's denial waits for every switch, and leaves a tombstone | seed 300000249 | the VM's next stay was on a paused switch |

@@ -5,7 +5,7 @@ They stay expected failures, and the checker counts them. [unavoidable-violation
 
 ## Old disks serve a deleted address
 
-`known/old_disks_serve_deleted_address.py`. Every reflector restarts from a disk that precedes a deletion. The rack's switch, and each switch that saw the deletion, is cut off.
+`recovery/old_disks_serve_deleted_address.py`. Every reflector restarts from a disk that precedes a deletion. The rack's switch, and each switch that saw the deletion, is cut off.
 
 In history A those disks are current: the reflectors stopped when they were written, the VM lives, and the same switches are cut off. In history B the fabric ran on, deleted the VM, and the disks were rolled back.
 The disks, the clocks and every packet are equal. Promise 4 requires the address in A, and promise 3 forbids it in B. A node that waits for the rack is wrong in neither, but then one dead switch stops
@@ -42,7 +42,7 @@ An absent reflector's records from the last hour then outrank those. Racks that 
 
 ## The start lag accumulates
 
-`history/start-lag-accumulates-and-delays-moves.py`: a move takes 1.01 s after two restarts of a reflector at 280 ms of round trip, while the other one is absent.
+`recovery/start-lag-accumulates-and-delays-moves.py`: a move takes 1.01 s after two restarts of a reflector at 280 ms of round trip, while the other one is absent.
 
 The attempt left the switches' earlier lag out of a starting reflector's bound, and the script passed. But each start takes a lower bound of fabric time, so the sum is a real error.
 With four restarts behind 120 ms of one-way delay, in a partition with racing moves between the sites, 60 of 60 seeds then had `stale_overrides`, against none.

@@ -11,8 +11,8 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
 | A deleted address returns without evidence | `deleted-address-returns-from-old-disks`, `deleted-address-returns-from-a-gap`, `explore.TestKnownReturnOfADeletedAddress` | |
 | A restarted switch takes an older location | `source-skipped-during-own-isolation` | |
-| Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
-| The addresses of an expired rack return | `known/reflector_restart_revives_expired_rack` | |
+| Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
+| The addresses of an expired rack return | `recovery/reflector_restart_revives_expired_rack` | |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | `move-misordered-after-start-behind-long-delay` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | A silent move of a declared IP | none | a [design limit](silent-ip-moves.md#the-first-answer) |
@@ -26,7 +26,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 |---|---|---|
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
 | One late move under dense faults, not traced | `timeout-arrives-after-rack-returns` | |
-| Every reflector has lost its table | `known/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | |
+| Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
 
 ## A deadline can be missed
@@ -37,7 +37,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Long round trips | `reconnection-at-long-round-trip`, `failover-at-long-round-trip` | |
 | A split rack, and relays | `split-rack-announces-on-one-link`, `siblings-restart-in-control-partition`, `rack-prefers-slow-switch-without-path`, `forwarding/path-through-two-relays-is-not-used` | a relay without racks: a design limit |
 | Delay with loss, and short stays | `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | |
-| Restarts of a distant reflector | `history/start-lag-accumulates-and-delays-moves` | |
+| Restarts of a distant reflector | `recovery/start-lag-accumulates-and-delays-moves` | |
 | Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `burst-of-new-addresses` | |
 | Wide faults, a join after a site's heal, and high move rates | | needs the full-size fabric |
 | A saturated host, and `import: all` | | needs the full-size fabric, or a whole machine |
@@ -46,24 +46,24 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A broadcast twice, and a silent VTEP | `connectors/delayed_broadcast_copy_arrives_twice` | the silent VTEP: a design limit, since it has no BFD or echo |
-| A cut-off rack | `connectors/only_cut_off_switches_lose_third_party_traffic` | over 256 racks: a design limit |
-| FRR keeps an earlier location | `connectors/frr_keeps_forwarding_entry_of_earlier_stay` | |
-| GoBGP crashes | `connectors/default_constraint_crashes_gobgp` | |
-| FRR resets on a PMSI attribute | `connectors/pmsi_attribute_resets_frr_session` | |
+| A broadcast twice, and a silent VTEP | `gateway/delayed_broadcast_copy_arrives_twice` | the silent VTEP: a design limit, since it has no BFD or echo |
+| A cut-off rack | `gateway/only_cut_off_switches_lose_third_party_traffic` | over 256 racks: a design limit |
+| FRR keeps an earlier location | `gateway/frr_keeps_forwarding_entry_of_earlier_stay` | |
+| GoBGP crashes | `gateway/default_constraint_crashes_gobgp` | |
+| FRR resets on a PMSI attribute | `gateway/pmsi_attribute_resets_frr_session` | |
 | A first move between two third parties | | a design limit: nothing can probe their hosts |
-| A lagging gateway | `connectors/long_session_delay_reverts_move` | slow corrections: a design limit |
+| A lagging gateway | `gateway/long_session_delay_reverts_move` | slow corrections: a design limit |
 
 ## VMs, upgrades, operations and security
 
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
-| [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `guests/accepting_filter_drops_multicast_fragments` | |
+| [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
 | [Duplicates after a restart of every node](blackbox-after-one-migration.md) | | seen once in `test/blackbox`, on shared cores |
-| [A returning machine's VM becomes a duplicate](bugs/notice-makes-aborted-destination-compete.md#open) | `operator/returning_machine_takes_unmanaged_vm_back` | |
-| A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
-| [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `guests/migration_without_pause_loses_frames` | a design limit |
+| [A returning machine's VM becomes a duplicate](bugs/notice-makes-aborted-destination-compete.md#open) | `lifecycle/returning_machine_takes_unmanaged_vm_back` | |
+| A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
+| [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 
 ## Remainders of fixes

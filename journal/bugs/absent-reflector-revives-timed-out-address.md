@@ -1,6 +1,6 @@
 # While a reflector is down, a switch's copy brings back an address that has timed out
 
-Found by an independent tester (a model). `test/bugs/known/absent_reflector_revives_timed_out_address.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/absent_reflector_revives_timed_out_address.py` shows it.
 
 - **Promise:** C21.
 - **Trigger:** the reflectors restart from old disks, and only the cut-off switch 3 keeps the last number of a managed VM. Its rack has failed, and the lower number times out. Reflector 2 then fails, and switch 3 returns.

@@ -27,4 +27,4 @@ A first version did not require the other reflectors. Its floor could have passe
 Cost: after the loss of every disk and the restart of every switch in reach, a switch that has been away for longer than the retention is behind. Before, its deleted addresses were served again.
 After a real loss of history, the hour still counts from each process's start.
 
-Tests: `test/bugs/durability/absent-switch-stops-collection-in-new-fabric.py`. `TestCollectedAddressDoesNotReturnThroughEmptyReflectors` used to wait for the deleted address on the restarted switch, and now forbids it.
+Tests: `test/bugs/recovery/absent-switch-stops-collection-in-new-fabric.py`. `TestCollectedAddressDoesNotReturnThroughEmptyReflectors` used to wait for the deleted address on the restarted switch, and now forbids it.

@@ -20,4 +20,4 @@
 
 `admin.DecodeRequest` reads the whole body within the size limit, and refuses data after the value. The admin API, `/v1/backup` and `evpn web` use it. Keys in another letter case are still accepted, with the meaning of the documented key. It costs nothing.
 
-Found by an independent tester (a model). `test/bugs/stress/admin-accepts-invalid-json.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/admin-accepts-invalid-json.py` shows it.

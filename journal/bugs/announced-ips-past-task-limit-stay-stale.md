@@ -12,7 +12,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/announced_ips_past_task_limit_stay_stale.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/announced_ips_past_task_limit_stay_stale.py` shows it.
 
 A claim that gets no task withdraws the other owner of its IP at once, so requests are flooded. That owner's switches probe it, and bind the IP again if it answers. The claim has been charged to `learning_rate`, which bounds these tombstones.
 A claim that `learning_rate` refuses starts a verification of the owner instead. The limit per MAC now applies only to claims, so that they cannot block the MAC's verifications or aging.

@@ -9,4 +9,4 @@ reachable VTEP replaces such a record at once. A withdrawal still waits. The new
 
 **Rejected:** acting at the end of this reflector's own session. With two gateways, one lost session would move the address although its VTEP works. `TestAddressOfTwoVTEPsFailsOverWithoutDelay` has that case.
 
-Test: `test/bugs/reports/anycast_gateway_of_two_vteps.py`. The gateway's model test passes 5,000 cases with the fix.
+Test: `test/bugs/gateway/anycast_gateway_of_two_vteps.py`. The gateway's model test passes 5,000 cases with the fix.

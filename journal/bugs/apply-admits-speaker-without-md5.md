@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/apply_admits_speaker_without_md5.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/apply_admits_speaker_without_md5.py` shows it.
 
 The rule: a reloadable key must not take effect before the guards that need a restart. While `tcp_md5`, `filters`, `gateway`, `listen` or `insecure` differ from the running values, `MergeReloadable` takes the
 intersection of the old and the new `allow`. So a removal still applies at once, and an addition is reported as needing the restart. Installing keys on the listener would have left `filters` and `sources` open.

@@ -20,4 +20,4 @@ The add phase is now saved, so a node that restarts keeps what others rely on; s
 
 Cost: one more file write per node. Without a reflector a link is removed without a drain, and not at all from a rack with addresses.
 
-Found by an independent tester (a model). `test/bugs/operator/apply_needs_serving_reflector.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/apply_needs_serving_reflector.py` shows it.

@@ -17,5 +17,5 @@ A queue of verifications at 100 per second delays the correction after a burst o
 **Cost:** one tunneled frame per answered request, also beyond 100 per second. Requests for many IPs that no longer answer spend `broadcast_rate` at the owners' switches.
 A burst for 4,410 IPs caused one probe each and no withdrawal. A new claim of that tenant segment waits behind such probes, of which a switch sends 6,400 per second.
 
-**Tests:** `test/bugs/reports/arp_burst_for_known_ips_is_dropped.py`, `edge.TestRequestsForSilentOwnerShareItsProbes` and `edge.TestEachRequestOfBurstIsAnsweredAndVerified`.
+**Tests:** `test/bugs/forwarding/arp_burst_for_known_ips_is_dropped.py`, `edge.TestRequestsForSilentOwnerShareItsProbes` and `edge.TestEachRequestOfBurstIsAnsweredAndVerified`.
 The last replaces `TestRequestPastVerificationRateIsFlooded`, which accepted a flooded request too.

@@ -1,6 +1,6 @@
 # A guest's own ARP request claims a further MAC that it has disabled
 
-Found by an independent tester (a model). `test/bugs/guests/arp_request_claims_disabled_further_mac.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/arp_request_claims_disabled_further_mac.py` shows it.
 
 - **Promise:** B3, C14, H15.
 - **Trigger:** a macvlan with `rp_filter=2` fails over to a partitioned rack, and back. The standby sets its macvlan down. One of its sockets still sends from the service IP to the other host address of the /30, which no guest has. The partition heals.

@@ -12,7 +12,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/arp_sender_mac_is_ignored.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/arp_sender_mac_is_ignored.py` shows it.
 
 An ARP or neighbor discovery packet now claims an IP for the frame's source only if it names that MAC: in `LearnSource`, `GetSourceIP`, `GetClaimedIP` and the rack's `answerProbes`.
 One that names another MAC makes the switch verify the owner in its table. An IPv6 probe that is answered with another MAC withdraws the binding.

@@ -22,4 +22,4 @@ Found by an independent tester (a model).
 
 Each call checks its VM's device first (`inspectVM`), and `wait` does before it answers. A request whose device has another identity ([failed-vm-takes-reused-interface](failed-vm-takes-reused-interface.md)) is no repetition.
 
-Tests: `test/bugs/connectors/attach_ignores_recreated_interface.py`, `TestDeviceHasOneVM`.
+Tests: `test/bugs/lifecycle/attach_ignores_recreated_interface.py`, `TestDeviceHasOneVM`.

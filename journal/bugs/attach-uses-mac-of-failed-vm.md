@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 `completeMAC` takes the MAC of an attached VM only if that has not failed and has the device's identity ([failed-vm-takes-reused-interface](failed-vm-takes-reused-interface.md)). Otherwise it reads the device's address.
 
-Tests: `test/bugs/guests/attach_uses_mac_of_failed_vm.py`.
+Tests: `test/bugs/lifecycle/attach_uses_mac_of_failed_vm.py`.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/stress/binding-churn-blocks-other-tenant.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/binding-churn-blocks-other-tenant.py` shows it.
 
 A reflector counts bindings per rack and tenant segment. Each tenant segment may have as many as remain free of twice `addresses_per_rack`: one alone gets the limit, as before, and the next half of that.
 The tombstone of an IP that is in a live address has three times that share, so a tenant segment at its own limit still ends its stale answers.

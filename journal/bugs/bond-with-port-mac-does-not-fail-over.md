@@ -8,7 +8,7 @@ Suspected by an independent tester (a model), and reproduced during the fix.
 - **Got:** 0 of 20 pings are answered. `--control`, with the ports in two racks, passes.
 - **Cause:** `claimFloatingMAC` (internal/rack/floating.go) refuses another VM's own address, so the frames count as `dropped_port_source`.
 
-Tests: `test/bugs/guests/bond_with_port_mac_does_not_fail_over.py`.
+Tests: `test/bugs/lifecycle/bond_with_port_mac_does_not_fail_over.py`.
 
 ## Fix
 
@@ -19,4 +19,4 @@ While the owner's port is `inactive`, `superseded` or `failed`, the frames are s
 
 `TestOwnMACFailsOverToPortThatListsIt` fails without the fix.
 
-The expected failure `test/bugs/guests/inactive_port_blocks_shared_mac.py` shows what remains.
+The expected failure `test/bugs/lifecycle/inactive_port_blocks_shared_mac.py` shows what remains.

@@ -1,6 +1,6 @@
 # Two gateways ignore a host's withdrawal and its next location for 20 s
 
-Found by an independent tester (a model). `test/bugs/connectors/both_gateways_ignore_withdrawal.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/both_gateways_ignore_withdrawal.py` shows it.
 
 - **Promise:** X11, B3. docs/third-party-switches.md: "Every speaker's path of a route counts"; the writer of a record withdraws it at once.
 - **Trigger:** no fault. Two gateways have every session, and two sessions lag by 100 ms once. A host starts at VTEP 20 and moves to VTEP 21. reflector-1 reads the MAC route and the MAC/IP route of VTEP 21 separately, and reflector-2 reads them together, later. After 3 s, VTEP 21 withdraws the host and VTEP 20 advertises it without MAC Mobility.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/stress/broadcast-burst-fails-rack-links.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/broadcast-burst-fails-rack-links.py` shows it.
 
 The rule is that work between two runs of the timers is bounded by writes or time, not by messages.
 

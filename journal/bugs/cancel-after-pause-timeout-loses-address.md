@@ -14,4 +14,4 @@ Found by an independent tester (a model). It is the remainder of [an early cance
 
 The timeout resumes the delivery, but the VM keeps a mark until it is activated or superseded, with which `activate` is still a cancellation. The VM's file has it as `departure_expired`.
 
-Tests: `TestCancellationAfterPauseTimeoutOutranksTargetAlsoAfterRestart`, `test/bugs/guests/cancel_after_pause_timeout_loses_address.py`.
+Tests: `TestCancellationAfterPauseTimeoutOutranksTargetAlsoAfterRestart`, `test/bugs/lifecycle/cancel_after_pause_timeout_loses_address.py`.

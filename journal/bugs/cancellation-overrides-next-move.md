@@ -15,4 +15,4 @@ Found by an independent tester (a model).
 The margin applies only to the number that `vm prepare` and `vm migrate` give the target, the source's plus 1, and only until the source has taken it. Any other claim is compared with the time of the cancellation itself.
 A verdict does not name the winner's rack, so the number is all that identifies the target. [rack-revisions.md](../rack-revisions.md#limits) has what remains.
 
-Tests: `TestCancellationDoesNotOutrankNextMove`, `test/bugs/guests/cancellation_overrides_next_move.py`.
+Tests: `TestCancellationDoesNotOutrankNextMove`, `test/bugs/lifecycle/cancellation_overrides_next_move.py`.

@@ -1,6 +1,6 @@
 # A canceled migration overrides a next stay that is attached before the source's detach
 
-Found by an independent tester (a model). `test/bugs/known/cancellation_overrides_next_stay.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/cancellation_overrides_next_stay.py` shows it.
 
 - **Promise:** B3, C14, C16.
 - **Trigger:** no fault. A managed guest with sequence 1 is prepared, and the migration is canceled. Within 50 ms, the orchestrator attaches it in rack 2 with sequence 2. It detaches the source 0.5 s later.

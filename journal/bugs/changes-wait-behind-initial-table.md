@@ -1,6 +1,6 @@
 # Changes wait behind another speaker's initial table
 
-Found by an independent tester (a model). `test/bugs/connectors/changes_wait_behind_initial_table.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/changes_wait_behind_initial_table.py` shows it.
 
 - **Promise:** X6 (changes precede initial tables).
 - **Trigger:** a client has yet to read another speaker's initial table of 400,000 routes. Then either

@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 Each VM has its own lock, and a migration hands `evpnN` over instead of deleting it. The script's median gap is now 0.1 s and its longest 0.27 s, on 3 cores.
 
-Tests: `test/bugs/guests/concurrent_migrations_disconnect_vms.py`.
+Tests: `test/bugs/lifecycle/concurrent_migrations_disconnect_vms.py`.

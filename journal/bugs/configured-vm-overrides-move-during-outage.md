@@ -15,6 +15,6 @@ Found by an independent tester (a model).
 A restart continues each stay. The process saves the versions of all configured VMs in one file, and the next start restores those whose settings are unchanged.
 A file per VM would take 75,000 writes at the first start of a reference rack process. The first start after an upgrade or a reboot has no file, and begins new stays.
 
-Tests: `test/bugs/guests/configured_vm_overrides_move_during_outage.py`, `TestRestartContinuesTheStaysOfConfiguredVMs`.
+Tests: `test/bugs/lifecycle/configured_vm_overrides_move_during_outage.py`, `TestRestartContinuesTheStaysOfConfiguredVMs`.
 
 Cost: an outage beyond `address_timeout` changes the revision of each managed VM, which then gets a file. With 20,000 VMs, the process settles in 2.5 s instead of 1.3 s.

@@ -7,4 +7,4 @@
 - **Fix:** streams have `IP_TOS` CS6. Liveness leaves from the data socket, whose source port identifies the node, so each of its messages carries `IP_TOS` as a control message. A second sending socket on that port was not needed.
 - **Limit:** announcements, verdicts and probes share the data channel with the guests' frames, and rely on their retries.
 
-Test: `test/bugs/connectors/congestion_fails_links.py`.
+Test: `test/bugs/forwarding/congestion_fails_links.py`.

@@ -20,4 +20,4 @@ are saved at once in the background, and before `wait` or `list` reports them.
 
 Cost: one file write before an activation. An attach, an activation by the API and the detach of a managed VM fail, and change nothing, if the file cannot be written.
 
-Tests: `test/bugs/guests/crash_forgets_durable_activation.py`, `TestEveryOperationInEveryVMState`, `TestOperationThatCannotBeSavedChangesNothing`.
+Tests: `test/bugs/lifecycle/crash_forgets_durable_activation.py`, `TestEveryOperationInEveryVMState`, `TestOperationThatCannotBeSavedChangesNothing`.

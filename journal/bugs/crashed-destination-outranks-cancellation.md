@@ -14,4 +14,4 @@ Found by an independent tester (a model).
 
 `markActive` saves the revision that the activation will assign.
 
-Tests: `test/bugs/guests/crashed_destination_outranks_cancellation.py`.
+Tests: `test/bugs/lifecycle/crashed_destination_outranks_cancellation.py`.

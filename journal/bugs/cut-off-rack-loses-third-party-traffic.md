@@ -1,6 +1,6 @@
 # A rack whose switches are all cut off from the reflectors gets no third-party traffic
 
-Found by an independent tester (a model). `test/bugs/connectors/cut_off_rack_loses_third_party_traffic.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/cut_off_rack_loses_third_party_traffic.py` shows it.
 
 - **Promise:** B5 and C27 (a cut-off switch keeps forwarding), with X9. The Routes table of docs/third-party-switches.md implies the loss ("and a reflector hears it"). Its Failures table and the README do not state it.
 - **Trigger:** every switch with a working link to a rack loses its reflectors. Links and tunnels have no fault. One cut-off switch and a failed link of its sibling suffice (one run).
@@ -28,4 +28,4 @@ The routes are still withdrawn at the detection, and return a round trip later. 
 
 Go tests: `TestCutOffRackIsExportedWhileItsSwitchesAnswer`, `TestDeadRacksDoNotStarvePathRequests`, `TestPathRequestOfGatewayIsRelayed`.
 
-The expected failure `test/bugs/connectors/only_cut_off_switches_lose_third_party_traffic.py` shows what remains.
+The expected failure `test/bugs/gateway/only_cut_off_switches_lose_third_party_traffic.py` shows what remains.

@@ -10,7 +10,7 @@ The VM is prepared and paused for a migration to rack 3, which also has switch 1
 **Expected:** each frame reaches a switch at most once. **Got:** 40 of 40 go from switch 1 to switch 2 twice, and then into rack 2, which the VM has left.
 None reaches rack 3. There is no third visit, and no rack gets two copies.
 
-**Runs:** `test/bugs/known/cut_off_switch_tunnels_frame_twice.py` fails 3 of 3. `--control` passes.
+**Runs:** `test/bugs/forwarding/cut_off_switch_tunnels_frame_twice.py` fails 3 of 3. `--control` passes.
 
 **Cause, from the code:** switch 1 retains a copy and tunnels the frame for rack 2. Switch 2 has the VM in the frame's source rack, so
 `interceptMigratingFrame` sends a NACK with that rack as both target and excluded rack. `forwardToTarget` then tunnels the copy for the stale rack 2 again, which is not excluded.

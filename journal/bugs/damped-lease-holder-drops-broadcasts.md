@@ -1,6 +1,6 @@
 # A flapping link keeps the flood lease, and its rack gets no third-party broadcast
 
-Found by an independent tester (a model). `test/bugs/connectors/damped_lease_holder_drops_broadcasts.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/damped_lease_holder_drops_broadcasts.py` shows it.
 
 - **Promise:** X12 and docs/third-party-switches.md (dropped for 0.3 to 0.7 s if the holder loses its link); C3 and X9.
 - **Trigger:** a rack has two switches, and a host behind FRR sends broadcasts. The link of the lease holder fails for 150 ms, five times, 2 s apart. The other link has no fault.

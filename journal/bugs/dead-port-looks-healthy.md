@@ -13,4 +13,4 @@
 | a netlink subscription per namespace | not needed: nothing acts on the carrier, so reading it per request gives the same answer without state |
 | `SIOCGIFFLAGS` | its 16 bits lack `IFF_LOWER_UP` |
 
-Test: `test/bugs/reports/dead_port_looks_healthy.py`.
+Test: `test/bugs/operator/dead_port_looks_healthy.py`.

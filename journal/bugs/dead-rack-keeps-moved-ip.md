@@ -12,7 +12,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/dead_rack_keeps_moved_ip.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/dead_rack_keeps_moved_ip.py` shows it.
 
 An answer is safe only because a verification follows it. So `requestVerification` now reports whether one can, and the request is flooded otherwise:
 the owner's rack has no next hop that a reflector hears, this switch has no reflector from which a withdrawal could arrive, or the 100 verifications per second are used up.

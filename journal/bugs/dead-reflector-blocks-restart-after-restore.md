@@ -10,7 +10,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/known/dead_reflector_blocks_restart_after_restore.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/dead_reflector_blocks_restart_after_restore.py` shows it.
 
 A reflector that has flushed a serving one (`hasServingSource`) no longer waits for an absent reflector or switch beyond its skip. The serving one has ended those waits, and answers from the same records.
 Nor does one whose own disk has served under the present floor wait for an absent reflector, although no other serves. Test: `TestDiskThatHasServedAtTheFloorSkipsAnAbsentReflector`.

@@ -23,4 +23,4 @@ No collection can have happened: the absent reflector prevents it, and the disk 
 
 A table that descends from one that has served under the present floor (`hasRecoveredAtFloor`) waits for no switch beyond its skip, as it already did for no reflector.
 
-Tests: `test/bugs/known/dead_switch_blocks_intact_reflector.py`, `TestIntactTableThatWasNeverVerifiedSkipsADeadSwitch`.
+Tests: `test/bugs/recovery/dead_switch_blocks_intact_reflector.py`, `TestIntactTableThatWasNeverVerifiedSkipsADeadSwitch`.

@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/known/dead_switch_blocks_late_reflector.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/dead_switch_blocks_late_reflector.py` shows it.
 
 A reflector that has flushed a serving one (`hasServingSource`) no longer waits for an absent reflector or switch beyond its skip. The serving one has ended those waits, and answers from the same records.

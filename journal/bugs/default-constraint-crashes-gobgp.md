@@ -8,4 +8,4 @@
 - **Not fixed:** GoBGP's decoder accepts only prefixes of 0 or 96 bits, so no other route requests every target. Without a request, a client with `rtc` sends no routes. What remains is to reflect each client's memberships and to originate those of the gateway, and a client without `rtc` would still need the default route.
 - **Remedy:** docs/standard-speakers.md says to leave `rtc` out.
 
-Test: `test/bugs/connectors/default_constraint_crashes_gobgp.py`.
+Test: `test/bugs/gateway/default_constraint_crashes_gobgp.py`.

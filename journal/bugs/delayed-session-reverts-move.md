@@ -10,8 +10,8 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/delayed_session_reverts_move.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/delayed_session_reverts_move.py` shows it.
 
 The lack of a path contradicts another gateway's record only after a message from 20 s later (`maxSpeakerLag`), or on a session that is newer than the record. The writer withdraws its own record at once, so the delay matters only if it fails. BGP messages carry no time, so a lag above 20 s can still revert a move.
 
-The expected failure `test/bugs/connectors/long_session_delay_reverts_move.py` shows what remains.
+The expected failure `test/bugs/gateway/long_session_delay_reverts_move.py` shows what remains.

@@ -1,6 +1,6 @@
 # A configured VM that has migrated does not return when its file is deleted
 
-Found by an independent tester (a model). `test/bugs/guests/deleted_file_does_not_return_configured_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/deleted_file_does_not_return_configured_vm.py` shows it.
 
 - **Promise:** docs/hosts.md, Restarts: a VM of `vms` that has migrated "stays away, until it is attached again or its file is deleted".
 - **Trigger:** a VM of `vms` migrates to another rack, and is detached there. Its file at the source is deleted, and that process restarts.

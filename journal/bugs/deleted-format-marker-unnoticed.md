@@ -20,4 +20,4 @@
 
 The store now tracks every file that exists when it is opened, instead of a list of kinds. It costs nothing. `data_dir/LOCK` is still not watched: Pebble's own lock keeps a second process out of the database.
 
-Found by an independent tester (a model). `test/bugs/durability/deleted-format-marker-unnoticed.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/deleted-format-marker-unnoticed.py` shows it.

@@ -12,6 +12,6 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/deleted_mac_is_refused_as_further_mac.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/deleted_mac_is_refused_as_further_mac.py` shows it.
 
 A rack now keeps its deletions in an index of their own (`vmTable.deletedByKey`), so `claimFloatingMAC` and `announceFloatingMACs` see only hosted VMs. The script shows the fix.

@@ -25,4 +25,4 @@ another process's descriptor. Without one the VM fails, and its device is closed
 
 A thread also returns to its own namespace now. The main thread of a Go program does not end with its goroutine, and could have held a guest's.
 
-Tests: `test/bugs/stress/deleted-namespace-keeps-address.py`, `TestGuestOutlivesThePathOfItsNamespace`.
+Tests: `test/bugs/lifecycle/deleted-namespace-keeps-address.py`, `TestGuestOutlivesThePathOfItsNamespace`.

@@ -1,6 +1,6 @@
 # A partition loses the deletion of a VM that has returned from an activated destination
 
-Found by an independent tester (a model), under random faults. `test/bugs/known/deletion_after_cancellation_is_lost_in_partition.py` shows it.
+Found by an independent tester (a model), under random faults. `test/bugs/lifecycle/deletion_after_cancellation_is_lost_in_partition.py` shows it.
 
 - **Promise:** H13, C32.
 - **Trigger:** a managed VM with sequence 10 is prepared in rack 2 with 11, and the two sites are partitioned. Rack 2 is activated, and detached with `migration`. Rack 1 is activated, which cancels the migration. The VM is deleted there before the heal.
@@ -17,4 +17,4 @@ A switch sends notices if an earlier claim replaces a deletion of its rack (`Rev
 
 **Remainder, from the code:** a rack retains a deletion for 5 minutes, and not across a restart. After that the address stays until `address_timeout`.
 
-The restart is [fixed](../migration-claims.md). Test: `test/bugs/known/rack_restart_in_partition_loses_deletion.py`.
+The restart is [fixed](../migration-claims.md). Test: `test/bugs/lifecycle/rack_restart_in_partition_loses_deletion.py`.

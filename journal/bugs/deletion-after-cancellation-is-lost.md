@@ -1,6 +1,6 @@
 # The deletion of a VM that has returned from an activated destination is lost
 
-Found by an independent tester (a model), under random faults. `test/bugs/known/deletion_after_cancellation_is_lost.py` shows it.
+Found by an independent tester (a model), under random faults. `test/bugs/lifecycle/deletion_after_cancellation_is_lost.py` shows it.
 
 - **Promise:** H13 (a detach withdraws a managed address), C32.
 - **Trigger:** a managed VM with sequence 10 is prepared in rack 2 with 11, and rack 1 loses its links. Rack 2 is activated, and detached with `migration`. Rack 1 is activated, which cancels the migration.

@@ -1,6 +1,6 @@
 # A deletion after a canceled migration withdraws the VM's next stay
 
-Found by an independent tester (a model). `test/bugs/known/deletion_after_cancellation_withdraws_next_stay.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/deletion_after_cancellation_withdraws_next_stay.py` shows it.
 
 - **Promise:** C16, C18.
 - **Trigger:** no fault. A managed guest with sequence 1 is prepared, and the migration is canceled before any activation of the destination. Within 50 ms of the cancellation,

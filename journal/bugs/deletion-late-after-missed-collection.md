@@ -22,4 +22,4 @@ Only a tombstone can then have removed the record.
 The suggested condition alone was not taken: a reflector that has lost a record is verified again as soon as it has heard the last switch, before that one's racks have answered.
 So the 1.5 s remain after a reflector's restart during the absence.
 
-Test: `test/bugs/durability/deletion-late-after-missed-collection.py`. No cost.
+Test: `test/bugs/recovery/deletion-late-after-missed-collection.py`. No cost.

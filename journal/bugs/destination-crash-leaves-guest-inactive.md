@@ -11,4 +11,4 @@ Found by an independent tester (a model); the script was written again from its 
 A restored inactive port is activated by any frame from its MAC, except those that an idle interface sends at carrier: MLD, IGMP, router solicitation, DAD and unsolicited advertisements.
 Probing the guest was rejected, because a network namespace that stands by for a migration answers too. So a guest that sends nothing needs `vm activate`, as at 0e3c786.
 
-Tests: `test/bugs/guests/destination_crash_leaves_guest_inactive.py`, `TestRestoredPreparedPortIsActivatedByRunningGuest`.
+Tests: `test/bugs/lifecycle/destination_crash_leaves_guest_inactive.py`, `TestRestoredPreparedPortIsActivatedByRunningGuest`.

@@ -10,7 +10,7 @@
 
 **Runs:** 1 of 6, so this is a lead, and one pass proves nothing. The control passed 4 of 4.
 
-**Cause:** not traced. See `history/migrate-rollback-reuses-sequence`.
+**Cause:** not traced. See `lifecycle/migrate-rollback-reuses-sequence`.
 
 ## Fix
 
@@ -18,4 +18,4 @@ Found by an independent tester (a model).
 
 The same cause and fix as [migrate-rollback-reuses-sequence](migrate-rollback-reuses-sequence.md).
 
-Tests: `test/bugs/leads/destination_crash_leaves_vm_in_two_racks.py`.
+Tests: `test/bugs/lifecycle/destination_crash_leaves_vm_in_two_racks.py`.

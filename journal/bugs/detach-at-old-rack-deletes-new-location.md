@@ -29,12 +29,12 @@
 - **Suggested fix:** Keep the rack's own increments out of the orchestrator's range, for example in a separate field. Or withdraw under the stay's own number, and treat an equal live number of another rack as supersession.
 - **Other places:** The CLI's `prepare` adds 2 for this reason, but the API documents only "above". A timeout or `MayHaveExpired` also raises the number.
 
-`test/bugs/guests/detach_at_old_rack_deletes_new_location.py` shows it.
+`test/bugs/lifecycle/detach_at_old_rack_deletes_new_location.py` shows it.
 
 ## Fix
 
 A deletion keeps the version of its stay, and a flag marks its verdict. No rack adds to a sequence number any more. [rack-revisions](../rack-revisions.md) has the design and its cost.
 
-Tests: `test/bugs/durability/detach-at-old-rack-deletes-new-location.py`, `TestDeletionEndsOnlyWithItsOwnVerdict`, `TestLifecycleModel`.
+Tests: `test/bugs/lifecycle/detach-at-old-rack-deletes-new-location.py`, `TestDeletionEndsOnlyWithItsOwnVerdict`, `TestLifecycleModel`.
 
 Found by an independent tester (a model).

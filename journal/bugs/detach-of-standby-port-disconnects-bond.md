@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 - **Cause:** `removePort` (internal/rack/ports.go) discards `port.backup`. The MAC does not become a floating MAC of the port that has sent from it last, so the rack drops its unicast and probes.
 - **0e3c786:** The failover itself fails, as in 012c370.
 
-Tests: `test/bugs/guests/detach_of_standby_port_disconnects_bond.py`.
+Tests: `test/bugs/lifecycle/detach_of_standby_port_disconnects_bond.py`.
 
 **Fix:** a detach leaves the MAC to the backup port, as a floating one. A first version did so only in `DeleteVM`, which the daemon calls only for a managed VM. Test: `TestOwnMACFailsOverToPortThatListsIt`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model); the script was written again from its 
 
 The response has `inactive` only for an `inactive` port, whose guest never ran there. No test had attached a response.
 
-Tests: `test/bugs/guests/detach_response_deactivates_migrated_vm.py`, `TestDetachResponseOfSupersededVMKeepsItActive`.
+Tests: `test/bugs/lifecycle/detach_response_deactivates_migrated_vm.py`, `TestDetachResponseOfSupersededVMKeepsItActive`.

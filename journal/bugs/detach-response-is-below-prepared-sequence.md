@@ -15,4 +15,4 @@ A switch reports the number only to a query that has one, because a rack of 0e3c
 
 Cost: one round trip to the switches, in this case only. If none answers within 500 ms, or they lack the address, the port is activated.
 
-Tests: `test/bugs/guests/detach_response_is_below_prepared_sequence.py`, `TestDetachResponseActivatesPortWithHigherSequence`.
+Tests: `test/bugs/lifecycle/detach_response_is_below_prepared_sequence.py`, `TestDetachResponseActivatesPortWithHigherSequence`.

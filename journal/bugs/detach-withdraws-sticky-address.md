@@ -20,6 +20,6 @@
 
 A switch rejects the deletion of a sticky address. During a join the reflector does ([first-vm-takes-sticky-mac](first-vm-takes-sticky-mac.md)).
 
-Tests: `test/bugs/connectors/detach_withdraws_sticky_address.py`, `TestRouteDoesNotReplaceStickyAddress`.
+Tests: `test/bugs/lifecycle/detach_withdraws_sticky_address.py`, `TestRouteDoesNotReplaceStickyAddress`.
 
 Found by an independent tester (a model).

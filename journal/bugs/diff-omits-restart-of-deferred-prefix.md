@@ -6,7 +6,7 @@
 - **Cause:** `config.ListChanges` derives the column from `Reflector.MergeReloadable`. Only `mergeReloadable` in `internal/daemon/reload.go` compares the contents.
 - **Release:** 0e3c786 does not have it, because it applies the prefix. cbcec3f3 defers it.
 
-Test: `test/bugs/operator/diff_omits_restart_of_deferred_prefix.py`.
+Test: `test/bugs/gateway/diff_omits_restart_of_deferred_prefix.py`.
 
 ## Fix
 

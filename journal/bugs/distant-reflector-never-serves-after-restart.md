@@ -1,6 +1,6 @@
 # A reflector 300 ms of round trip from its switches does not serve after a restart
 
-Found by an independent tester (a model). `test/bugs/history/distant-reflector-never-serves-after-restart.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/distant-reflector-never-serves-after-restart.py` shows it.
 
 - **Promise:** C30, C32. `tuning.MaxRoundTrip`, the longest supported round trip, is 450 ms.
 - **Trigger:** reflector 2 has failed. Reflector 1, 320 ms of round trip from the switches without loss, restarts with its disk.

@@ -1,6 +1,6 @@
 # The drop of a routed probe reply leaves a migrated macvlan unreachable
 
-Found by an independent tester (a model). `test/bugs/guests/dropped_probe_reply_leaves_ip_unreachable.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/dropped_probe_reply_leaves_ip_unreachable.py` shows it.
 
 - **Promise:** B3, H15, H17.
 - **Trigger:** A guest migrates with a silent macvlan in the subnet of its `eth0`, with `rp_filter=2` and `arp_ignore=1`. There is no fault.

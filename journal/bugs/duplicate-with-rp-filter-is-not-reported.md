@@ -3,7 +3,7 @@
 Found by an independent tester (a model).
 
 - **Promise:** C17, O29.
-- **Script:** `test/bugs/guests/duplicate_with_rp_filter_is_not_reported.py`.
+- **Script:** `test/bugs/lifecycle/duplicate_with_rp_filter_is_not_reported.py`.
 - **Trigger:** No fault. Two guests with `rp_filter=2` and no default route have the same macvlan MAC, and the same virtual MAC of VRRP. Each sends one frame per second from both.
 - **Got:** `evpn duplicates` lists neither after 15 s, in 3 of 3 runs. The address changes its rack at every frame, without backoff. A port's own MAC with `arp_ignore=8` does the same (one run). `docs/hosts.md` states this limit. `README.md` states it only for further MACs, and `docs/operations.md` omits it.
 - **Cause:** `wasAbsent` (`internal/rack/silence.go`) takes unanswered probes for absence. A virtual MAC gets no subnet probe, and a macvlan in the subnet of `eth0` sends no answer from its own MAC.

@@ -9,6 +9,6 @@ Elsewhere: by the code, a multi-host history in any subdirectory has the same ef
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/newcomer/earlier_history_hides_failure.py` shows it.
+Found by an independent tester (a model). `test/bugs/lab/earlier_history_hides_failure.py` shows it.
 
 `lab check` exits 2 if a directory has both kinds of history. It does not delete the other kind, which may hold the only copy of another machine's share. The script shows it.

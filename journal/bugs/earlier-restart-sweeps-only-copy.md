@@ -1,6 +1,6 @@
 # After an earlier restart of a reflector, a switch sweeps the only copy of an address
 
-Found by an independent tester (a model). `test/bugs/known/earlier_restart_sweeps_only_copy.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/earlier_restart_sweeps_only_copy.py` shows it.
 
 - **Promise:** C18, and docs/protocol.md, Collection: a switch keeps a record "that fewer than two reflectors had".
 - **Trigger:** reflector 2 restarts with its disk, and fails again before the next verification step, which is 150 s by default. The steps of [one lost disk](one-lost-disk-sweeps-only-copy.md) follow.

@@ -15,4 +15,4 @@ Three more activated a superseded port while the destination was cut off, which 
 
 Cost: the VM is `pending` for one acknowledgement after a cancellation.
 
-Tests: `test/bugs/guests/early_cancel_leaves_source_superseded.py`, `TestCancellationOutranksOnlyEarlierClaimOfTarget`.
+Tests: `test/bugs/lifecycle/early_cancel_leaves_source_superseded.py`, `TestCancellationOutranksOnlyEarlierClaimOfTarget`.

@@ -12,4 +12,4 @@ Found by an independent tester (a model); the script was written again from its 
 
 Cost: `prepare` takes 500 ms, during which the guest runs.
 
-Tests: `test/bugs/history/early-detach-loses-frames.py`, `TestDetachResponseActivatesPortWithHigherSequence`.
+Tests: `test/bugs/lifecycle/early-detach-loses-frames.py`, `TestDetachResponseActivatesPortWithHigherSequence`.

@@ -26,4 +26,4 @@ The wait [has since moved](early-detach-loses-frames.md) into `prepare`.
 
 Cost: that wait, during which the guest still gets its frames.
 
-Tests: `test/bugs/history/early-pause-loses-frames.py`.
+Tests: `test/bugs/lifecycle/early-pause-loses-frames.py`.

@@ -14,6 +14,6 @@
 
 The index holds every emulated VM of an IP, and no VM with a port. The latest active one answers.
 
-Tests: `test/bugs/guests/emulated_vm_stops_answering_arp.py`, `TestSharedIPKeepsAnOwnerUntilTheLastLeaves`.
+Tests: `test/bugs/forwarding/emulated_vm_stops_answering_arp.py`, `TestSharedIPKeepsAnOwnerUntilTheLastLeaves`.
 
 Found by an independent tester (a model).

@@ -11,4 +11,4 @@ Found by an independent tester (a model).
 
 The example passes the targets, and attaches without them if that fails. Test: the script.
 
-The script is `test/bugs/guests/example_agent_omits_probe_targets.py`.
+The script is `test/bugs/lifecycle/example_agent_omits_probe_targets.py`.

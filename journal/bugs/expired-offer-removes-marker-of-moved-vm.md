@@ -14,4 +14,4 @@ Found by an independent tester (a model). It is the remainder of [a detach on a 
 
 A configured VM without a file now [continues its stay](configured-vm-overrides-move-during-outage.md), so the later one supersedes it. That needs a free block at an earlier start of the process.
 
-Tests: `test/bugs/guests/expired_offer_removes_marker_of_moved_vm.py`.
+Tests: `test/bugs/lifecycle/expired_offer_removes_marker_of_moved_vm.py`.

@@ -15,4 +15,4 @@ The first file of a cancellation has `departure_expired`. Otherwise a crash befo
 
 Cost: one more file write for each of these calls. On a read-only disk a cancellation has no effect, so a pause lasts for its 5 s.
 
-Tests: `TestChangeOfHostedVMIsSavedInAdvance`, `test/bugs/guests/failed_activation_takes_address.py`.
+Tests: `TestChangeOfHostedVMIsSavedInAdvance`, `test/bugs/lifecycle/failed_activation_takes_address.py`.

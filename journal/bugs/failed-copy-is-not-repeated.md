@@ -1,6 +1,6 @@
 # A disk that was once full revives configured VMs at a later reboot
 
-Found by an independent tester (a model). `test/bugs/guests/failed_copy_is_not_repeated.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/failed_copy_is_not_repeated.py` shows it.
 
 - **Promise:** B3, H13.
 - **Trigger:** One VM of `vms` is deleted and one migrates while the disk of `FILE.vms` is full. Space is freed, and the machine reboots in order 5 s later.

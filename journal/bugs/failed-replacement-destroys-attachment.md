@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 An attach now validates, asks the switches, opens any new device and saves the file before it changes anything. The replacement is one step of the event loop, and keeps the open device.
 
-Tests: `test/bugs/leads/failed_replacement_destroys_attachment.py`, `TestEveryOperationInEveryVMState`, `TestOperationThatCannotBeSavedChangesNothing`.
+Tests: `test/bugs/lifecycle/failed_replacement_destroys_attachment.py`, `TestEveryOperationInEveryVMState`, `TestOperationThatCannotBeSavedChangesNothing`.

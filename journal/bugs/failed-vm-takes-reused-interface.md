@@ -23,4 +23,4 @@ Files are restored newest first, so of two that name one device the later attach
 Cost: the file has further keys, which 0e3c786 ignores. After a reboot of the host, each VM with a device is `failed` until it is attached again. So is, once, a `--tap` guest of 0e3c786
 whose MAC is on no interface of its namespace. A device that is created with an explicit, reused index cannot be told from its predecessor.
 
-Tests: `test/bugs/guests/failed_vm_takes_reused_interface.py`, `TestRestartOpensNoDeviceThatWasReplacedMeanwhile`, `TestVMFilesWithoutIdentityRestoreOnlyTheirGuests`.
+Tests: `test/bugs/lifecycle/failed_vm_takes_reused_interface.py`, `TestRestartOpensNoDeviceThatWasReplacedMeanwhile`, `TestVMFilesWithoutIdentityRestoreOnlyTheirGuests`.

@@ -14,6 +14,6 @@ ce32aaf counted the reply from the port's own MAC for the probed one, if that wa
 But the reply proves only that the guest has the IP: an idle standby [took the MAC from its owner](arp-request-claims-disabled-further-mac.md), for good. It was undone, because this bug ends with the MAC's next frame.
 With `arp_announce=2` the reply has not even that IP.
 
-Tests: `test/bugs/guests/failover_with_rp_filter_is_lost.py`, `test/bugs/guests/failover_with_arp_announce_is_lost.py`.
+Tests: `test/bugs/lifecycle/failover_with_rp_filter_is_lost.py`, `test/bugs/lifecycle/failover_with_arp_announce_is_lost.py`.
 
 **Fixed in 0.4** by [another form of probe](../address-probe.md).

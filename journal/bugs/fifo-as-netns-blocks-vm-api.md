@@ -22,4 +22,4 @@ Found by an independent tester (a model).
 
 The namespace is opened with `O_NONBLOCK`. A slow device also no longer delays other VMs: see [concurrent-migrations-disconnect-vms](concurrent-migrations-disconnect-vms.md).
 
-Tests: `test/bugs/connectors/fifo_as_netns_blocks_vm_api.py`.
+Tests: `test/bugs/lifecycle/fifo_as_netns_blocks_vm_api.py`.

@@ -1,6 +1,6 @@
 # A speaker with `filters` gets no type 4 route
 
-Found by an independent tester (a model). `test/bugs/connectors/filter_drops_ethernet_segment_routes.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/filter_drops_ethernet_segment_routes.py` shows it.
 
 - **Promise:** X1 (types 1 to 5 are reflected) and docs/standard-speakers.md ("ES-Import included"). X4 holds as written, but no value of `filters` permits these routes, and the docs do not say so.
 - **Trigger:** two speakers of one Ethernet segment have a filter for their tenant segment's route target. Both request their ES-Import target by RT constraint.

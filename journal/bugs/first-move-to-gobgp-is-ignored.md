@@ -1,6 +1,6 @@
 # The first move of a VM is ignored if its new VTEP's speaker is GoBGP
 
-Found by an independent tester (a model). `test/bugs/connectors/first_move_to_gobgp_is_ignored.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/first_move_to_gobgp_is_ignored.py` shows it.
 
 - **Promise:** B3 and X11, with a speaker that the docs name. The gateway follows RFC 7432 section 15; the wrong number is GoBGP's.
 - **Trigger:** a VM that has never moved is detached for a migration. gobgpd 3.10, whose VTEP address is above the switches' router IDs, then advertises its MAC.
@@ -25,7 +25,7 @@ Go test: `TestFirstMoveWithNumberZeroTakesAddressOnce`.
 
 ## A first move without the community
 
-GoBGP sends no MAC Mobility community if it has not had our route, and that move tied too (`test/bugs/connectors/first_move_without_mobility_is_ignored.py`). No route tells it from a duplicate MAC; only the VM can.
+GoBGP sends no MAC Mobility community if it has not had our route, and that move tied too (`test/bugs/gateway/first_move_without_mobility_is_ignored.py`). No route tells it from a duplicate MAC; only the VM can.
 
 | option | result |
 |---|---|

@@ -20,6 +20,6 @@
 
 A reflector refuses a route that would replace another rack's sticky address. A switch reports a route accepted only if its table then has the address in that rack.
 
-Tests: `test/bugs/connectors/first_vm_takes_sticky_mac.py`, `TestRouteDoesNotReplaceStickyAddress`.
+Tests: `test/bugs/lifecycle/first_vm_takes_sticky_mac.py`, `TestRouteDoesNotReplaceStickyAddress`.
 
 Found by an independent tester (a model).

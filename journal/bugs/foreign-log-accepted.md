@@ -8,6 +8,6 @@ Elsewhere: switch and reflector logs and `run-scenario.yaml` have no run ID eith
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/newcomer/foreign_log_accepted.py` shows it.
+Found by an independent tester (a model). `test/bugs/lab/foreign_log_accepted.py` shows it.
 
 The [checksums](zeroed-history-passes.md) tie each log to its run.

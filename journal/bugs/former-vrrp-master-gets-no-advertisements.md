@@ -12,7 +12,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/former_vrrp_master_gets_no_advertisements.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/former_vrrp_master_gets_no_advertisements.py` shows it.
 
 A multicast frame now skips the port on which it arrived, and the port whose own address is its source (`runFanOut` in internal/rack/fanout.go).
 Holding or listing the source as a further MAC excludes no port. It costs nothing.

@@ -7,7 +7,7 @@
 - **Workaround:** `route_targets: ["4200000001:100", "59905:100"]`.
 - **Release:** In 0e3c786 the hosts reach neither each other nor the VMs, and the script's setup fails.
 
-Test: `test/bugs/connectors/four_octet_asn_filter_omits_frr_routes.py`.
+Test: `test/bugs/gateway/four_octet_asn_filter_omits_frr_routes.py`.
 
 **Fix:** a listed target of the fabric's own 4-octet AS includes the form that FRR derives. X4 was first read as forbidding that. But the gateway already takes both forms for one tenant segment, so the
 client learns of no other tenant. A target of another AS gets no second form, since nothing says that its low 16 bits name the same thing.

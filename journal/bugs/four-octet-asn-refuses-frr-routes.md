@@ -9,4 +9,4 @@
 
 **Fix:** The gateway also imports the target that FRR derives. It advertises the same target as before, which FRR imports by its VNI. `TestRouteTargetFromLowBitsOfFourOctetASNIsImported` fails without it.
 
-Test: `test/bugs/connectors/four_octet_asn_refuses_frr_routes.py`.
+Test: `test/bugs/gateway/four_octet_asn_refuses_frr_routes.py`.

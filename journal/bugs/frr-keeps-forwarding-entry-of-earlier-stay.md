@@ -30,4 +30,4 @@ Sending each move first without its ESI needs a guessed delay, because `bgpd` ac
 
 `docs/third-party-switches.md` has the remedy, which repaired the entry in the second run. The script stays an expected failure.
 
-The script is `test/bugs/connectors/frr_keeps_forwarding_entry_of_earlier_stay.py`.
+The script is `test/bugs/gateway/frr_keeps_forwarding_entry_of_earlier_stay.py`.

@@ -14,4 +14,4 @@ If that fails too, as on a copy-on-write file system, a detach deletes the file,
 Deleting the file at `migration/begin` was rejected: a refused migration could then not save the VM's return.
 Cost: `vm migrate` needs space at the destination. Between two racks on one full disk it fails and the VM stays, whereas 0e3c786 reused the block that it had freed, or else lost the VM.
 
-Tests: `test/bugs/guests/full_disk_blocks_detach_and_migrate.py`, `TestVMsLeaveRackWithFullDisk`.
+Tests: `test/bugs/lifecycle/full_disk_blocks_detach_and_migrate.py`, `TestVMsLeaveRackWithFullDisk`.

@@ -3,7 +3,7 @@
 Found by an independent tester (a model).
 
 - **Promise:** H6, and "A full disk refuses only a new VM" in `docs/hosts.md`.
-- **Script:** `test/bugs/guests/full_disk_blocks_guest_with_probe_targets.py`.
+- **Script:** `test/bugs/lifecycle/full_disk_blocks_guest_with_probe_targets.py`.
 - **Trigger:** A guest has 50 macvlans with only link-local IPv6 addresses. The file system of `ADMIN_SOCKET.vms` is full.
 - **Got:** `vm migrate` fails with `no space left on device`, in 3 of 3 runs. The VM's file has 4,331 bytes.
 - **Cause:** `overwriteFile` (`internal/daemon/vmfiles.go`) refuses a file above one page. `listSavedTargets` (`internal/rack/targets.go`) bounds the count of targets, but each takes about 60 bytes.

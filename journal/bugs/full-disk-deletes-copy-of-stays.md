@@ -1,6 +1,6 @@
 # A reboot with a full disk makes a configured VM override its newer location
 
-Found by an independent tester (a model). `test/bugs/guests/full_disk_deletes_copy_of_stays.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/full_disk_deletes_copy_of_stays.py` shows it.
 
 - **Promise:** B3, H12.
 - **Trigger:** The disk of `FILE.vms` fills, and the machine shuts down in order. One of its 20 `vms` is started in rack 2, and the machine returns with an empty runtime directory.

@@ -21,4 +21,4 @@
 After an opening that a write error has ended, the store deletes the files that the attempt created, unless Pebble got as far as a marker, which installs a manifest. Before that nothing
 refers to them, whichever write failed. A test for free space was not used, because it would not cover a quota or a failing fsync. It costs nothing.
 
-Found by an independent tester (a model). `test/bugs/stress/full-disk-leaks-files.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/full-disk-leaks-files.py` shows it.

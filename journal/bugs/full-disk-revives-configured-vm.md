@@ -18,4 +18,4 @@ An empty file, `NAME.detached`, needs no block. It records that a configured VM 
 
 Cost: one more `unlink` per save. After a restart on the full disk, an unanswered withdrawal is left to the address timeout, and an interrupted migration needs an attach.
 
-Tests: `TestConfiguredVMLeavesRackWithFullDisk`, `test/bugs/guests/full_disk_revives_configured_vm.py`.
+Tests: `TestConfiguredVMLeavesRackWithFullDisk`, `test/bugs/lifecycle/full_disk_revives_configured_vm.py`.

@@ -19,4 +19,4 @@ Exempting prepared arrivals instead would let a rack pass its limit.
 
 Cost: a canceled migration keeps its reservation for 6 s. A switch that restarts reserves again only if the rack still has room.
 
-Tests: `test/bugs/leads/full_rack_refuses_prepared_guest.py`, `TestPreparedMigrationsReserveAddressesUpToLimit`.
+Tests: `test/bugs/lifecycle/full_rack_refuses_prepared_guest.py`, `TestPreparedMigrationsReserveAddressesUpToLimit`.

@@ -12,4 +12,4 @@ Suspected by an independent tester, and reproduced by a developer (both models).
 A port also gets multicast while it has an active further MAC from which its guest has sent.
 `AddVM` had the same mistake: after a restart it announced the further MACs only of an active port.
 
-Tests: `test/bugs/guests/further_mac_of_superseded_port_gets_no_broadcast.py`, `TestSupersededPortGetsBroadcastsForItsFurtherMAC`, `TestRestoredSupersededPortIsProbedForItsFurtherMAC`.
+Tests: `test/bugs/lifecycle/further_mac_of_superseded_port_gets_no_broadcast.py`, `TestSupersededPortGetsBroadcastsForItsFurtherMAC`, `TestRestoredSupersededPortIsProbedForItsFurtherMAC`.

@@ -14,4 +14,4 @@ Found by an independent tester (a model). It is the remainder of [a silent guest
 
 The rack saves the last IPv4 address of each further MAC, and probes with it. One list for all MACs of a port was rejected: Linux would answer for the VM's own IP from the macvlan.
 
-Tests: `test/bugs/guests/further_mac_stays_unknown_after_rack_outage.py`.
+Tests: `test/bugs/lifecycle/further_mac_stays_unknown_after_rack_outage.py`.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/gateway_crash_on_collection.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/gateway_crash_on_collection.py` shows it.
 
 `rescanSegment` returns if the table is gone. A queued VNI was the only reference that outlives a table: the other uses of `GetTable` in the gateway and in `orphans.go` either check for nil or start from a live record.
 `gateway.TestGatewayWithFaultySessionsUndoesNothing` collects tenant segments with bindings. No cost.

@@ -1,6 +1,6 @@
 # GoBGP deletes its route of a VM that has moved to it while its session was down
 
-Found by an independent tester (a model). `test/bugs/connectors/gobgp_withdraws_vm_after_session_outage.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/gobgp_withdraws_vm_after_session_outage.py` shows it.
 
 - **Promise:** X11, B3, with a speaker that the docs name. The wrong ranking is GoBGP's.
 - **Trigger:** the session of gobgpd is down. A VM that has never moved is detached for a migration, and gobgpd advertises its MAC. The session returns.

@@ -12,7 +12,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/gratuitous_arp_of_new_owner_is_dropped.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/gratuitous_arp_of_new_owner_is_dropped.py` shows it.
 
 No table can tell whether some guest has cached another owner, so a switch floods each gratuitous ARP that a guest has sent itself, also while it has no table.
 The rack marks the frames of its ports with the flag 0x04 of `LinkFrame`. The announcements that a rack sends for its VMs are consumed as before.

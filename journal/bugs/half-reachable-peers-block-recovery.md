@@ -4,4 +4,4 @@ Suspected by an independent tester (a model). At 0e3c786 no restarted node serve
 
 ## Fix
 
-`test/bugs/durability/half-reachable-peers-block-recovery.py` shows it. Both peers answer probes and deliver nothing, so they are [excluded](tcp-blocked-switch-blocks-recovery.md), and each restart takes under 7 s.
+`test/bugs/recovery/half-reachable-peers-block-recovery.py` shows it. Both peers answer probes and deliver nothing, so they are [excluded](tcp-blocked-switch-blocks-recovery.md), and each restart takes under 7 s.

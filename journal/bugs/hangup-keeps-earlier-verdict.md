@@ -9,6 +9,6 @@ Elsewhere: SIGKILL also leaves the earlier PASS (1 of 1). An earlier `--report` 
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/newcomer/hangup_keeps_earlier_verdict.py` shows it.
+Found by an independent tester (a model). `test/bugs/lab/hangup_keeps_earlier_verdict.py` shows it.
 
 The earlier history is removed before the nodes start, and `run.json` is written last. So no signal, SIGKILL included, leaves a verdict. The script shows it.

@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/known/held_reflector_stops_acknowledgements.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/held_reflector_stops_acknowledgements.py` shows it.
 
 A reflector that has flushed a serving one holds neither its recovery nor its commits for a rack (`isRecoveryHeld`). Cost: it serves without the records that it has discarded until their rack announces them, as the other already does.

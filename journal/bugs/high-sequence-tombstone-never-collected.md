@@ -21,6 +21,6 @@
 A record whose number is not the current time has a revision, and collection compares that with the floor ([rack-revisions](../rack-revisions.md)). Refusing high numbers would have broken a documented range.
 A VM that a rack process of 0e3c786 has attached has no revision, so its tombstone stays unless it moves first.
 
-Test: `test/bugs/durability/high-sequence-tombstone-never-collected.py`.
+Test: `test/bugs/recovery/high-sequence-tombstone-never-collected.py`.
 
 Found by an independent tester (a model).

@@ -21,4 +21,4 @@
 At each new connection the reflector reads its limit of open files, and closes the oldest handshake if its connections of all kinds exceed 3/4 of it. Each admin listener takes at most 1/16.
 Cost: one system call per connection; with a limit of 1,024, a reflector has at most 768 peers.
 
-Found by an independent tester (a model). `test/bugs/guards/idle_connections_stop_acknowledgements.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/idle_connections_stop_acknowledgements.py` shows it.

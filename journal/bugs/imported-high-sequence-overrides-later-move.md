@@ -1,6 +1,6 @@
 # An earlier stay at a third party overrides a later move under an inherited high sequence
 
-Found by an independent tester (a model). `test/bugs/connectors/imported_high_sequence_overrides_later_move.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/imported_high_sequence_overrides_later_move.py` shows it.
 
 - **Promise:** B3, C14, C16.
 - **Trigger:** an unmanaged VM has the MAC of a deleted VM with the sequence 2^62. While a gateway is cut off from the fabric, the VM moves to its VTEP, and then to rack 2.

@@ -24,4 +24,4 @@ its device may be free because the destination has deleted it.
 Cost: three more API paths. The new `vm migrate` needs an upgraded source, and fails without a change on one of 0e3c786. A destination that takes over 1.5 s to open the device loses the migration.
 `vm migrate` refuses a VM that is `inactive`, `superseded` or `failed`.
 
-Tests: `test/bugs/guests/interrupted_migrate_loses_vm.py`, `TestVMReturnsIfItsMigrationIsAbandoned`, `TestKilledMigrationsLeaveVMInOneRack`, `TestEveryOperationInEveryVMState`.
+Tests: `test/bugs/lifecycle/interrupted_migrate_loses_vm.py`, `TestVMReturnsIfItsMigrationIsAbandoned`, `TestKilledMigrationsLeaveVMInOneRack`, `TestEveryOperationInEveryVMState`.

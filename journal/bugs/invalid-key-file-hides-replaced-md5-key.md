@@ -6,7 +6,7 @@
 - **Cause:** `listKeyChanges` in `internal/daemon/reload.go` discards the error of `readMD5Keys`, which then returns no key. It relies on `CheckFiles`, whose error `installContent` ignores, because the running settings name the same file.
 - **Release:** 0e3c786 has it too.
 
-Test: `test/bugs/operator/invalid_key_file_hides_replaced_md5_key.py`.
+Test: `test/bugs/gateway/invalid_key_file_hides_replaced_md5_key.py`.
 
 ## Fix
 

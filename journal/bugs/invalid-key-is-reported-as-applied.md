@@ -1,6 +1,6 @@
 # `config apply` reports an invalid TCP-MD5 key as applied
 
-Found by an independent tester (a model). `test/bugs/operator/invalid_key_is_reported_as_applied.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/invalid_key_is_reported_as_applied.py` shows it.
 
 - **Promise:** O17.
 - **Trigger:** the `key_file` of a running reflector gets a key of 100 bytes.

@@ -18,4 +18,4 @@ The rack saves IPv6 addresses as [probe targets](silent-vlan-guest-ages-out.md),
 
 Tests: the script, `TestGuestWithoutUntaggedARPIsProbed`.
 
-The script is `test/bugs/guests/ipv6_guest_stays_unknown_after_rack_outage.py`.
+The script is `test/bugs/lifecycle/ipv6_guest_stays_unknown_after_rack_outage.py`.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/join-in-mesh-partition-uses-old-location.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/join-in-mesh-partition-uses-old-location.py` shows it.
 
 **Rule.** An answer covered the reflectors of its last round, however old that was. It now covers none that is in reach of the switch and outside the
 answering reflector's component (`replica/client_components.go`). A reflector omits a serving peer from the component that it tells its switches until it has flushed it, so a join

@@ -16,6 +16,6 @@ The control also fails if packets between switch-4 and reflector-2 are dropped f
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k04_join_omits_restarted_reflector.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/k04_join_omits_restarted_reflector.py` shows it.
 
 The answer of reflector-1 covered reflector-2 by a round from before the partition: see [join-in-mesh-partition-uses-old-location](join-in-mesh-partition-uses-old-location.md).

@@ -27,4 +27,4 @@ Cost: one new message, which 0e3c786 ignores. A switch that is behind sends its 
 
 Tests: the script, the scenario (0 of 30), `TestSweepDoesNotStepBackToAnEarlierClaim`, `TestWithheldRecordReplacesOnlyAnEarlierLiveClaim`.
 
-The script is `test/bugs/known/k05_newer_location_behind_floor.py`.
+The script is `test/bugs/recovery/k05_newer_location_behind_floor.py`.

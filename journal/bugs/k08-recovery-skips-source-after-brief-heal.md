@@ -16,7 +16,7 @@ It also fails without any heal. Passing requires waiting for absent sources, con
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k08_recovery_skips_source_after_brief_heal.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/k08_recovery_skips_source_after_brief_heal.py` shows it.
 
 **Cause.** A reflector with an empty disk skipped the other after `recovery_timeout`, and served what its few switches had.
 
@@ -42,4 +42,4 @@ It was not kept. One switch in reach ends that wait, and the wrong answer is the
 **A further fix.** In the default seed 73022459 a heal of 61 ms carried an OPEN exchange, but no probe's reply and no Introduction, and the silence went on counting.
 An established session now ends it at both ends, unless the last one was refused. Test: `journal/open/heal-carries-only-an-open-exchange.yaml`, wrong in 29 of 30 timing streams before and in none after.
 
-The expected failure `test/bugs/known/absent_reflector_blocks_acknowledgement.py` shows the wait for an absent reflector.
+The expected failure `test/bugs/recovery/absent_reflector_blocks_acknowledgement.py` shows the wait for an absent reflector.

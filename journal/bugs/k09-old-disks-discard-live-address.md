@@ -33,4 +33,4 @@ Cost: after the loss of every current table, one rack without a link can stop jo
 
 Tests: the script, `TestRecoveryWaitsForTheRackOfADiscardedRecord`, and `journal/open/only-copy-behind-floor-links-down.yaml` and `-rack-cut-off.yaml` (from 30 and 16 of 30 timing streams to 0).
 
-The script is `test/bugs/known/k09_old_disks_discard_live_address.py`.
+The script is `test/bugs/recovery/k09_old_disks_discard_live_address.py`.

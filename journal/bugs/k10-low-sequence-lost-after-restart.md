@@ -17,4 +17,4 @@ cause not traced; see the row in KNOWN_BUGS.md.
 Found by an independent tester (a model). The age of a record was its sequence number, which an orchestrator chooses. It is now the revision, a fabric time (`GetClaimTime`), so a new route is never below the floor.
 A rack process of 0e3c786 sends no revision, and its routes keep the defect until it is upgraded.
 
-Tests: `test/bugs/known/k10_low_sequence_lost_after_restart.py`, and the explorer's `TestWalks/revisions`.
+Tests: `test/bugs/recovery/k10_low_sequence_lost_after_restart.py`, and the explorer's `TestWalks/revisions`.

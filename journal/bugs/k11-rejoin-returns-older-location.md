@@ -20,4 +20,4 @@ Found by an independent tester (a model). The bound of 16,384 records dropped a 
 
 Cost: the memory of a left tenant segment is freed after about 1.25 × `tombstone_retention`, or once collection resumes. It never exceeds that of importing every tenant segment.
 
-Tests: `test/bugs/known/k11_rejoin_returns_older_location.py`. The explorer's case is `TestAfterSetup/left-table`, which passes.
+Tests: `test/bugs/recovery/k11_rejoin_returns_older_location.py`. The explorer's case is `TestAfterSetup/left-table`, which passes.

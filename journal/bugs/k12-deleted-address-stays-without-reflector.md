@@ -21,6 +21,6 @@ The explorer found one more case in 56 steps: an old disk that is behind the flo
 
 Still open: if every reflector has lost its table, and one of them or a switch is absent after their recovery, the switch keeps the deleted address until that node returns. For a switch that is at most an hour.
 
-Tests: `test/bugs/known/k12_deleted_address_stays_without_reflector.py`, `TestAfterSetup/sweep-after-lost-table`, `TestDiskBehindTheFloorSkipsNoReflector`.
+Tests: `test/bugs/recovery/k12_deleted_address_stays_without_reflector.py`, `TestAfterSetup/sweep-after-lost-table`, `TestDiskBehindTheFloorSkipsNoReflector`.
 
-The expected failure `test/bugs/known/lost_disks_keep_deleted_address_on_switch.py` shows what remains.
+The expected failure `test/bugs/recovery/lost_disks_keep_deleted_address_on_switch.py` shows what remains.

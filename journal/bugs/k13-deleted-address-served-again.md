@@ -23,6 +23,6 @@ Cost: if every disk is lost and the reflectors return more than about a retentio
 Still open: every reflector restarts with an old disk, and no node that knows of the later collection is in reach. Their inputs equal those after a power failure of the whole fabric, in which the disks are right.
 Only waiting for every switch after each such outage would cover both, and one dead switch would then stop a fabric with intact tables.
 
-Tests: `test/bugs/known/k13_deleted_address_served_again.py`, `TestEmptyReflectorWaitsForEverySwitchOnlyAfterStaleCopies`.
+Tests: `test/bugs/recovery/k13_deleted_address_served_again.py`, `TestEmptyReflectorWaitsForEverySwitchOnlyAfterStaleCopies`.
 
-The expected failure `test/bugs/known/old_disks_serve_deleted_address.py` shows what remains.
+The expected failure `test/bugs/recovery/old_disks_serve_deleted_address.py` shows what remains.

@@ -16,7 +16,7 @@ A faster host may need a higher `vm_count`.
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k15_switch_serves_partial_rack.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/k15_switch_serves_partial_rack.py` shows it.
 
 There were two causes.
 

@@ -16,7 +16,7 @@ A status that is not serving does not excuse HTTP 200 here, because that is the 
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k18_query_answered_before_recovery.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/k18_query_answered_before_recovery.py` shows it.
 
 The table queries never asked whether the table was complete. `/v1/address`, `addresses`, `bindings`, `tenant-segments` and `elections` now fail with 422 `not ready` while a reflector
 recovers, a switch has no table, or it joins the tenant segment. A query first waits 500 ms, so that an ordinary join causes no error.

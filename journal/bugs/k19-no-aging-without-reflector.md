@@ -14,7 +14,7 @@ cause not traced; see the row in KNOWN_BUGS.md.
 
 ## Status
 
-Found by an independent tester (a model). `test/bugs/known/k19_no_aging_without_reflector.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/recovery/k19_no_aging_without_reflector.py` shows it. Open.
 
 The hold is deliberate. One stay can have several numbers, a timeout withdraws only the one that its switch knows, and the absent reflector may have a higher one.
 K14, a deleted address that returns for an instant behind a lagging mesh, has the same cause. Two attempts failed:

@@ -16,7 +16,7 @@ The row's lost refusal is not tested.
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k20_removed_segment_keeps_address.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/k20_removed_segment_keeps_address.py` shows it.
 
 The rack announced no deletion of a refused VM, and the switch would have dropped it. The rack now announces it if the VM was accepted before its refusal. A switch takes a deletion outside `segments`
 only for a record of that same rack, under no higher number (`tenants/denied.go`), so the rack gains no power over other addresses.

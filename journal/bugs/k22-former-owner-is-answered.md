@@ -17,4 +17,4 @@ and H16 promises answers from the table.
 
 **Tests:** `sim.TestRequesterInRackOfSilentOwnerIsCorrected`, `rack.TestAnnouncementForLocalVirtualMACReachesOnlyOtherPorts` and `edge.TestChangedBindingOfOneMACIsAnnounced`.
 
-The expected failure `test/bugs/reports/silent_ip_move_gets_former_owner.py` shows what remains.
+The expected failure `test/bugs/forwarding/silent_ip_move_gets_former_owner.py` shows what remains.

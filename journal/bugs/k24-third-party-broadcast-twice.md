@@ -9,4 +9,4 @@ Open; no fix exists within VXLAN. The new holder receives the same bytes in two 
 The header has no sequence number or time. To be safe for every delay, it must drop identical frames forever, and so break ARP. A longer guard only moves the bound, and must stay below the 1 s that broadcasts may pause, of which detection and the lease take 0.5 s.
 `journal/third-party-broadcasts.md` has the options that were compared.
 
-The expected failure `test/bugs/connectors/delayed_broadcast_copy_arrives_twice.py` shows it.
+The expected failure `test/bugs/gateway/delayed_broadcast_copy_arrives_twice.py` shows it.

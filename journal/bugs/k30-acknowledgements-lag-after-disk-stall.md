@@ -12,4 +12,4 @@ releases further routes to it, overtaken or not. Test: `TestStandbyReflectorTake
 
 A reflector whose disk has failed for `recovery_timeout` is no replica, as if it were paused. Without that wait (2f624132), one failed commit left an acknowledgement on one disk, which two tests of the simulator refused. Before, nothing was acknowledged while the only other reflector was connected with a full disk, because one disk
 seemed to weaken the promise of two. But the documented remedy, to stop that reflector, gave the same single disk. Such a reflector stores no verified time either, so nothing is collected meanwhile.
-Tests: `known/full_disk_of_peer_blocks_acknowledgement.py`, `TestReflectorWithFailingDiskIsNoReplica`, and `power-loss-after-one-full-disk.yaml`, which lost no acknowledged address under 200 seeds.
+Tests: `recovery/full_disk_of_peer_blocks_acknowledgement.py`, `TestReflectorWithFailingDiskIsNoReplica`, and `power-loss-after-one-full-disk.yaml`, which lost no acknowledged address under 200 seeds.

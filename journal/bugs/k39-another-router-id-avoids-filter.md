@@ -12,4 +12,4 @@ A speaker that matches several filters gets their common targets. One that match
 
 A speaker whose source differs from its router ID needs `sources`, because the file does not say where it connects from. Speakers that share a source can still take each other's router ID.
 
-Tests: `test/bugs/connectors/k39_another_router_id_avoids_filter.py`, `TestAnotherRouterIDAvoidsNoFilter`.
+Tests: `test/bugs/gateway/k39_another_router_id_avoids_filter.py`, `TestAnotherRouterIDAvoidsNoFilter`.

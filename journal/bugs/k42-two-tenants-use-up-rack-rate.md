@@ -12,4 +12,4 @@ Giving priority to a tenant segment whose own bucket is full does not work: with
 
 Cost: 16 bytes per tenant segment. More than 32 flooding tenant segments in one rack still use up its rate.
 
-Tests: `test/bugs/stress/k42-two-tenants-use-up-rack-rate.py`, `edge.TestSeveralTenantsAtTheirRateSpareAnother`.
+Tests: `test/bugs/forwarding/k42-two-tenants-use-up-rack-rate.py`, `edge.TestSeveralTenantsAtTheirRateSpareAnother`.

@@ -10,4 +10,4 @@ Row K62 of the known bugs, from the developers' own notes (models).
 the stopped hypervisor has read F from the device and kept it, as QEMU does with one frame. Both racks see the same writes, counters and RARP. Delivering F again is a duplicate in the first, and not doing so a loss in the second.
 Only the hypervisor can order the stop, which is what `vm pause` tells the rack.
 
-The expected failure `test/bugs/guests/migration_without_pause_loses_frames.py` shows it.
+The expected failure `test/bugs/lifecycle/migration_without_pause_loses_frames.py` shows it.

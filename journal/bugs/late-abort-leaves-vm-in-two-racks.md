@@ -1,6 +1,6 @@
 # A destination that restarts before the abort leaves a managed VM in two racks
 
-Found by an independent tester (a model). `test/bugs/guests/late_abort_leaves_vm_in_two_racks.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/late_abort_leaves_vm_in_two_racks.py` shows it.
 
 - **Promise:** H6, H12, B3.
 - **Trigger:** The destination of a managed VM without a device is killed after it has saved the attach. It restarts, and is accepted, before the source applies `migration/abort`. The script delays the abort by freezing the source's disk for about 0.5 s.
@@ -16,4 +16,4 @@ A destination that is still down yields at its restart, as before. The rack's ru
 
 **Cost:** up to two more calls. The duplicate remains if the caller ends between the abort and the detach, or omits the detach.
 
-Tests: the script, `test/bugs/guests/example_agent_leaves_vm_in_two_racks.py`, `TestAbortDetachesOnlyOfferFromRestartedDestination`.
+Tests: the script, `test/bugs/lifecycle/example_agent_leaves_vm_in_two_racks.py`, `TestAbortDetachesOnlyOfferFromRestartedDestination`.

@@ -13,7 +13,7 @@ Found by an independent tester (a model).
 - **Cause:** `sendUnmanagedRound` (internal/rack/announce.go) ends the announcement after five rounds if `seenAt` is zero, or after `maxUnansweredProbes`. Nothing probes the guest afterwards.
 - **0e3c786:** fails too.
 
-Tests: `test/bugs/guests/late_boot_with_ip_is_never_learned.py`.
+Tests: `test/bugs/lifecycle/late_boot_with_ip_is_never_learned.py`.
 
 ## Fix
 

@@ -34,4 +34,4 @@ The first version left a deletion that arrived during a join to the rack's next 
 
 **Cost:** such a deletion waits for the switch's join. An address that was announced again only beyond a partition, before a second outage of its rack, stays there until it times out.
 
-Tests: `test/bugs/known/late_deletion_crosses_mesh_partition.py`, `TestDeletionOfACollectedAddressIsAcceptedWithoutARoute`, `TestRepeatedDeletionSaysThatTheAddressMayHaveExpired`.
+Tests: `test/bugs/recovery/late_deletion_crosses_mesh_partition.py`, `TestDeletionOfACollectedAddressIsAcceptedWithoutARoute`, `TestRepeatedDeletionSaysThatTheAddressMayHaveExpired`.

@@ -25,4 +25,4 @@ A new VM with that MAC and sequence 1 becomes `durable` in another rack. The fir
 A reflector acknowledges such a route without merging it (`isEarlierWithdrawal`). The switch cannot decide that, because it may not have the tenant segment yet.
 A collectable tombstone in a copy had the same effect, and is refused by the same rule.
 
-Tests: `test/bugs/known/late_deletion_withdraws_recreated_vm.py`, `TestWithdrawalFromBeforeTheFloorKeepsALaterVM`.
+Tests: `test/bugs/recovery/late_deletion_withdraws_recreated_vm.py`, `TestWithdrawalFromBeforeTheFloorKeepsALaterVM`.

@@ -1,6 +1,6 @@
 # A probe reply that is repeated for over 3 s directs a service IP's traffic to the standby
 
-Found by an independent tester (a model). `test/bugs/guests/late_probe_reply_changes_neighbor_caches.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/late_probe_reply_changes_neighbor_caches.py` shows it.
 
 - **Promise:** H14, H17.
 - **Trigger:** That of [the earlier bug](restart-probe-changes-neighbor-caches.md), with `mcast_solicit=5` in the standby.

@@ -26,6 +26,6 @@ A record now counts as earlier only if the disk had it, or a copy has added it. 
 Cost: if such routes are older than the retention, the first floor makes the other reflectors discard them, and recover once more from the one that set it.
 Not repaired: if every reflector restarts before the last is installed, and a switch has never run, collection starts only after an hour.
 
-Tests: `test/bugs/known/late_reflector_leaves_fabric_unverified.py`, `TestOldRoutesStopNeitherRecoveryNorVerification`.
+Tests: `test/bugs/recovery/late_reflector_leaves_fabric_unverified.py`, `TestOldRoutesStopNeitherRecoveryNorVerification`.
 
-The expected failure `test/bugs/known/early_reflector_restart_stops_collection.py` shows what remains.
+The expected failure `test/bugs/recovery/early_reflector_restart_stops_collection.py` shows what remains.

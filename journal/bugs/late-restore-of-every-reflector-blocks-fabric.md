@@ -8,6 +8,6 @@
 - **Cause:** A switch supplies the floor, which discards the restored records. `recordDiscard` (internal/reflector/reinstatement.go) also makes them suspects, so `isRecoveryHeld` waits for their rack unless another reflector serves. `reinstateBackup` runs only after the recovery.
 - **0e3c786:** does not have it. 31b64c7 has it.
 
-Found by an independent tester (a model). `test/bugs/operator/late_restore_of_every_reflector_blocks_fabric.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/late_restore_of_every_reflector_blocks_fabric.py` shows it.
 
 **Fix:** a recovery waits for no rack without a link whose records the backup will supply. Test: `TestBackupBehindTheFloorKeepsOnlyUnknownAddressesOfRacksWithoutALink`.

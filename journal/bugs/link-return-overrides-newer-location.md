@@ -20,6 +20,6 @@
 
 A rack that suspects a collected tombstone raises only its revision, which stays below the next number. During a join it goes at most 1 ns higher, and a later version of another rack supersedes it even under the same number ([rack-revisions](../rack-revisions.md)).
 
-Tests: `test/bugs/history/link-return-overrides-newer-location.py`, `TestLifecycleModel`.
+Tests: `test/bugs/lifecycle/link-return-overrides-newer-location.py`, `TestLifecycleModel`.
 
 Found by an independent tester (a model).

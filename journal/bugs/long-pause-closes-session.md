@@ -16,6 +16,6 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/long-pause-closes-session.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/long-pause-closes-session.py` shows it.
 
 The hold timer restarts while a session is suspended, and after a stall of the process itself. The test of the transport every 2 s still closes a session whose path is broken.

@@ -1,6 +1,6 @@
 # One gateway's loss of a VTEP's second speaker withdraws its hosts
 
-- **Found by:** an independent tester (a model), at 0e3c786. `test/bugs/connectors/lost_second_speaker_withdraws_hosts.py` shows it.
+- **Found by:** an independent tester (a model), at 0e3c786. `test/bugs/gateway/lost_second_speaker_withdraws_hosts.py` shows it.
 - **Showed:** A host that only the second speaker advertises was withdrawn, although the other gateway still had that speaker (X14).
 - **Cause:** A VTEP's state was the best of its speakers' sessions, so one complete table counted as all.
 

@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/lost_speaker_deletes_host_until_keepalive.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/lost_speaker_deletes_host_until_keepalive.py` shows it.
 
 The tombstone of one rack casts no doubt on a path to another ([doubt per path](withdrawal-deletes-host-with-remaining-route.md)). The host is unknown for 1 s, as at 0e3c786.

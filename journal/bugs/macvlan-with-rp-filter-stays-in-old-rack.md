@@ -10,7 +10,7 @@ Found by an independent tester (a model).
 - **Cause:** `writeProbe` (internal/rack/probes.go) sends two forms. A macvlan's answer to `AppendSelfProbe` does not reach the port, and the filter drops the probe from 169.254.255.1, to which there is no route.
 - **0e3c786:** fails too.
 
-Tests: `test/bugs/guests/macvlan_with_rp_filter_stays_in_old_rack.py`.
+Tests: `test/bugs/lifecycle/macvlan_with_rp_filter_stays_in_old_rack.py`.
 
 ## Fix
 

@@ -18,9 +18,9 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/malformed_attribute_is_reflected.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/malformed_attribute_is_reflected.py` shows it.
 
 Attributes 23, 25 and 128 are validated, and an inconsistent length is treated as a withdrawal. `bgp.TestInconsistentLengthInReflectedAttributeWithdrawsRoutes` shows it.
 A well-formed PMSI attribute that FRR 8.4 rejects is still reflected.
 
-The expected failure `test/bugs/connectors/pmsi_attribute_resets_frr_session.py` shows what remains.
+The expected failure `test/bugs/gateway/pmsi_attribute_resets_frr_session.py` shows what remains.

@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/malformed_prefix_sid_resets_other_client.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/malformed_prefix_sid_resets_other_client.py` shows it.
 
 A Prefix-SID attribute with inconsistent lengths is discarded, as RFC 8669 section 6 says. A well-formed attribute that a client rejects is still reflected.

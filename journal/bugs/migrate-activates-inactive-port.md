@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 `/v1/vm/migration/begin` refuses a VM that is not active ([interrupted-migrate-loses-vm](interrupted-migrate-loses-vm.md)). The response of a detach with `migration` has `inactive` for one that did not run in its rack.
 
-Tests: `test/bugs/guests/migrate_activates_inactive_port.py`, `TestEveryOperationInEveryVMState`.
+Tests: `test/bugs/lifecycle/migrate_activates_inactive_port.py`, `TestEveryOperationInEveryVMState`.

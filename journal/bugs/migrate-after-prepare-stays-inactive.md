@@ -22,4 +22,4 @@ Found by an independent tester (a model).
 
 An active attach to an inactive port is no repetition. With `migration` or a higher `sequence` it activates the port, and otherwise it fails. `vm migrate` also activates an unmanaged VM's superseded port.
 
-Tests: `test/bugs/history/migrate-after-prepare-stays-inactive.py`, `TestEveryOperationInEveryVMState`, `TestUnmanagedVMMigratesToItsSupersededPort`.
+Tests: `test/bugs/lifecycle/migrate-after-prepare-stays-inactive.py`, `TestEveryOperationInEveryVMState`, `TestUnmanagedVMMigratesToItsSupersededPort`.

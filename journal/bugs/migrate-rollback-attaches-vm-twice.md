@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 An attach succeeds once the rack hosts the VM, unless a switch refuses it. A concurrent detach, or the end of the process, is no refusal. Without an answer, the command aborts only if the device or the sequence number excludes a second rack ([interrupted-migrate-loses-vm](interrupted-migrate-loses-vm.md)).
 
-Tests: `test/bugs/guests/migrate_rollback_attaches_vm_twice.py`, `TestKilledMigrationsLeaveVMInOneRack`.
+Tests: `test/bugs/lifecycle/migrate_rollback_attaches_vm_twice.py`, `TestKilledMigrationsLeaveVMInOneRack`.

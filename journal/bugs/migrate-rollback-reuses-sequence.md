@@ -25,4 +25,4 @@ Found by an independent tester (a model).
 The first form added 2 to the number, so an orchestrator that counts lost its next stay (found by a review). After a refusal the VM now keeps its number, and adopts the offer's only if the destination has announced that.
 Without an answer it takes the offer's, under a later revision, so that a destination which restarts never wins. `TestRefusedMigrationsTakeNoSequenceNumber` shows it.
 
-Tests: `test/bugs/history/migrate-rollback-reuses-sequence.py`, `TestKilledMigrationsLeaveVMInOneRack`.
+Tests: `test/bugs/lifecycle/migrate-rollback-reuses-sequence.py`, `TestKilledMigrationsLeaveVMInOneRack`.

@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 - **Cause:** The frame between the commands makes the MAC a floating MAC of the old rack, which supersedes the primary port. `claimPortMAC` (internal/rack/floating.go) requires an active owner, so the new rack drops every frame of the backup port.
 - **0e3c786:** The failover itself fails, as in 012c370.
 
-Tests: `test/bugs/guests/migrated_bond_stays_superseded.py`.
+Tests: `test/bugs/lifecycle/migrated_bond_stays_superseded.py`.
 
 **Fix:** a frame of the backup port activates a superseded owner, as its own would. Test: `TestOwnMACFailsOverToPortThatListsIt`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model); the script was written again from its 
 
 That filter is removed. A lost broadcast can leave a lasting wrong neighbor entry, which is worse than a repeated one.
 
-Tests: `test/bugs/guests/migrated_guest_misses_multicast.py`, `TestMigratedGuestGetsBroadcastsFromItsArrival`.
+Tests: `test/bugs/lifecycle/migrated_guest_misses_multicast.py`, `TestMigratedGuestGetsBroadcastsFromItsArrival`.

@@ -14,4 +14,4 @@ The first version omitted a DHCP address once the guest had answered a probe, al
 
 **Cost:** a rack process of 0e3c786 refuses the key. `evpn vm` repeats the call without it, and the bug remains there. Another API client must [ask for the targets](old-rack-refuses-probe-targets.md).
 
-Tests: `test/bugs/guests/migrated_silent_guest_stays_in_old_rack.py`, `TestGuestWithoutUntaggedARPIsProbed`, `TestMigrationPassesProbeTargets`.
+Tests: `test/bugs/lifecycle/migrated_silent_guest_stays_in_old_rack.py`, `TestGuestWithoutUntaggedARPIsProbed`, `TestMigrationPassesProbeTargets`.

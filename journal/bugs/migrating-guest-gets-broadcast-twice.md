@@ -17,7 +17,7 @@ Found by an independent tester (a model). Each rack still gets one copy, as prom
 | The old rack tells the new one what it has delivered | not built. It needs an ID in each broadcast and a protocol between racks, and a rack cannot see which frames in a hypervisor's device the guest has read |
 | The same, with digests of the frames in the response of `vm detach` | not built. A repeated ARP request or gratuitous ARP has the same bytes, and would be dropped as a duplicate |
 
-Test: `test/bugs/history/queued-broadcasts-reach-migrated-guest-twice.py`. `test/blackbox` counts it in `migrant_duplicates`.
+Test: `test/bugs/lifecycle/queued-broadcasts-reach-migrated-guest-twice.py`. `test/blackbox` counts it in `migrant_duplicates`.
 
 ## Fix
 

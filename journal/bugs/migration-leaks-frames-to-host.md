@@ -20,4 +20,4 @@ A filter is replaced by adding the new one before deleting the old one.
 Cost: for 2 s, a destination process of 0e3c786 on the same host cannot attach an `--interface` VM that an upgraded process has released. `vm migrate` then returns the VM.
 Closing `evpnN` instead avoids that, but the longest gap of 60 concurrent migrations was 0.56 to 0.59 s, against 0.21 to 0.27 s.
 
-Tests: `test/bugs/guests/migration_leaks_frames_to_host.py`, `TestRedirectionIsRepairedAndEndsWithDetach`.
+Tests: `test/bugs/lifecycle/migration_leaks_frames_to_host.py`, `TestRedirectionIsRepairedAndEndsWithDetach`.

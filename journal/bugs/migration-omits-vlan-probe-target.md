@@ -3,7 +3,7 @@
 Found by an independent tester (a model).
 
 - **Promise:** H14, B3.
-- **Script:** `test/bugs/guests/migration_omits_vlan_probe_target.py`.
+- **Script:** `test/bugs/lifecycle/migration_omits_vlan_probe_target.py`.
 - **Trigger:** No fault. `evpn vm migrate` of a silent, unmanaged guest whose only IP is on a VLAN. That IP is its `--ip`, or the guest has once used an untagged IP, as in a network boot.
 - **Got:** The guest keeps its address until the migration. The address then stays in the old rack, and ages out, in 3 of 3 runs.
 - **Cause:** `listMigratingTargets` (`internal/rack/targets.go`) omits the target if `isAnnounced` or `hasRouteIP` holds. The destination then probes only without a tag.

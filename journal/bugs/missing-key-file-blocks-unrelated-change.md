@@ -1,6 +1,6 @@
 # A missing `key_file` blocks a change that needs no restart
 
-Found by an independent tester (a model). `test/bugs/operator/missing_key_file_blocks_unrelated_change.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/missing_key_file_blocks_unrelated_change.py` shows it.
 
 - **Promise:** O17, O20.
 - **Trigger:** the `key_file` of a running reflector is missing, and the operator removes a prefix from `allow`.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/mixed-bfd-interval-delays-moves.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/mixed-bfd-interval-delays-moves.py` shows it.
 
 Each end derived the lease, and the session's other timers, from its own `bfd_interval`, although both send at the longer one. `Peering.ReceiveBFD` now takes the longer of the two for all of them.
 Cost: a switch with a slower reflector detects its isolation by that one's interval. Tests: the script, `TestLeaseFollowsTheLongerIntervalOfTheTwoEnds`.

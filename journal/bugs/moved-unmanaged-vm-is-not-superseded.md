@@ -14,6 +14,6 @@
 
 A switch whose probe is unanswered tells the rack when another rack claimed the address. The rack supersedes a stay that began before that, accepted or not, and a restart keeps the start of the stay ([rack-notices](../rack-notices.md)).
 
-Tests: `test/bugs/guests/moved_unmanaged_vm_is_not_superseded.py`, `TestRestoredEmulatedVMClaimsNothingBeforeNotice`, `TestLifecycleModel`.
+Tests: `test/bugs/lifecycle/moved_unmanaged_vm_is_not_superseded.py`, `TestRestoredEmulatedVMClaimsNothingBeforeNotice`, `TestLifecycleModel`.
 
 Found by an independent tester (a model).

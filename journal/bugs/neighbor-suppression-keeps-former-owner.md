@@ -8,7 +8,7 @@ Suspected by an independent tester (a model), and reproduced during the fix.
 - **Got:** 6 of 6 resolutions give the VM's MAC. `--control`, without suppression, passes.
 - **Cause:** Linux sends no gratuitous ARP to such a port (`br_do_proxy_suppress_arp`), and answers requests from the exported route. So no switch saw a claim or a request, and none verified the owner.
 
-Tests: `test/bugs/connectors/neighbor_suppression_keeps_former_owner.py`.
+Tests: `test/bugs/forwarding/neighbor_suppression_keeps_former_owner.py`.
 
 ## Fix
 

@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Expected:** the switch drops the address within 5 s. **Got:** it has it after 15 s, and reports that it is settled. By the code, that lasts for up to an hour.
 
-**Runs:** `test/bugs/known/new_history_keeps_deleted_address_after_site_restart.py` fails 3 of 3. `--control` passes.
+**Runs:** `test/bugs/recovery/new_history_keeps_deleted_address_after_site_restart.py` fails 3 of 3. `--control` passes.
 
 **Cause:** a new incarnation clears `Import.everConfirmed`, also with an intact disk. The restarted reflectors relay the `HistoryLostAt` of the other site, so `postponeSweep` keeps the record.
 Commit 6e0661d has removed this symptom from the known issues.

@@ -22,9 +22,9 @@ so `hasLatestNumber` (internal/edge/learning/aging.go) permits no timeout. `HasO
 
 Only an earlier incarnation can have lost a record. A new history is now reported as lost at the start of the last reflector, and not at the end of the recovery.
 
-Tests: `test/bugs/known/new_history_suspends_aging.py`, `TestNewHistoryIsLostAtTheStartOfTheLastReflector`.
+Tests: `test/bugs/recovery/new_history_suspends_aging.py`, `TestNewHistoryIsLostAtTheStartOfTheLastReflector`.
 
 ## Still open
 
 A managed VM has the claim time of its rack, which can precede every reflector's start. If that rack fails, the address stays for up to an hour.
-Test: `test/bugs/known/new_history_keeps_managed_vm_of_dead_rack.py`.
+Test: `test/bugs/recovery/new_history_keeps_managed_vm_of_dead_rack.py`.

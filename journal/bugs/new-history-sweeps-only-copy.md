@@ -9,7 +9,7 @@ The VM's switch fails, reflector 1 loses its disk, and switch 2 misses a collect
 
 **Expected:** switch 2 keeps the address. **Got:** it deletes it 1.5 s after it reconnects. No node has it until the VM's switch returns.
 
-**Runs:** `test/bugs/known/new_history_sweeps_only_copy.py` fails 3 of 3 at 6e0661d, and 0 of 4 at its parent. `--control` passes.
+**Runs:** `test/bugs/recovery/new_history_sweeps_only_copy.py` fails 3 of 3 at 6e0661d, and 0 of 4 at its parent. `--control` passes.
 The parent loses the address too in 4 of 7 runs if both reflectors start together.
 
 **Cause:** `Client.getHistoryLostAt` returns zero if an answering feed is in `Import.everConfirmed`. Reflector 2 has held the table only as it was before the record arrived.

@@ -8,4 +8,4 @@
 
 **Fix:** `mergeReloadable` uses the same comparison of contents as `listChanges` (`TestNewPrefixWaitsForReplacedKey`).
 
-Test: `test/bugs/operator/new_prefix_accepts_replaced_md5_key.py`.
+Test: `test/bugs/gateway/new_prefix_accepts_replaced_md5_key.py`.

@@ -13,4 +13,4 @@ Found by an independent tester (a model). Promise: C30. 0e3c786 has no such wait
 Only a live route whose stay began before the wait's first deadline extends it (`Client.RecordRoute`). Those are finite. The stay is the one in the frame, or the age of a managed VM's claim.
 The same recovery takes 0.8 s.
 
-Tests: `test/bugs/known/new_vms_of_one_rack_block_recovery.py`, `TestOnlyEarlierStaysPostponeTheAnswerToAMarker`.
+Tests: `test/bugs/recovery/new_vms_of_one_rack_block_recovery.py`, `TestOnlyEarlierStaysPostponeTheAnswerToAMarker`.

@@ -20,6 +20,6 @@
 
 A deletion keeps the version of its stay, and a flag marks its verdict. No rack adds to a sequence number any more. [rack-revisions](../rack-revisions.md) has the design and its cost.
 
-Tests: `test/bugs/history/old-detach-deletes-newer-location.py`, `TestDeletionEndsOnlyWithItsOwnVerdict`, `TestLifecycleModel`.
+Tests: `test/bugs/lifecycle/old-detach-deletes-newer-location.py`, `TestDeletionEndsOnlyWithItsOwnVerdict`, `TestLifecycleModel`.
 
 Found by an independent tester (a model).

@@ -1,6 +1,6 @@
 # An old timeout withdraws a later stay that only the switches have
 
-Found by an independent tester (a model). `test/bugs/known/old_timeout_withdraws_only_copy.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/old_timeout_withdraws_only_copy.py` shows it.
 
 - **Promise:** B4, C16, C18.
 - **Trigger:** that of [the old timeout](old-timeout-withdraws-returned-vm.md), until reflector 1 has acknowledged the later stay alone. Reflector 1 then restarts with an empty disk, and the mesh connects before the switches.

@@ -1,6 +1,6 @@
 # The timeout of an earlier stay withdraws a later one that was acknowledged after it
 
-Found by an independent tester (a model). `test/bugs/known/old_timeout_withdraws_returned_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/old_timeout_withdraws_returned_vm.py` shows it.
 
 - **Promise:** B4, C16, C18.
 - **Trigger:** while rack 1 has no link, its managed VM is detached and attached again with the default sequence, reflector 2 restarts, and the address times out.

@@ -9,7 +9,7 @@ Both reflectors start, reflector 2 with its intact disk. Switch 3 returns after 
 
 **Expected:** switch 3 keeps the address. **Got:** it deletes it 2.3 s after the heal. No node has it until the VM's switch returns.
 
-**Runs:** `test/bugs/known/one_lost_disk_sweeps_only_copy.py` fails 3 of 3. `--control` passes.
+**Runs:** `test/bugs/recovery/one_lost_disk_sweeps_only_copy.py` fails 3 of 3. `--control` passes.
 
 **Cause:** the table of reflector 2 is continuous, so `HistoryLostAt` is zero, although no reflector has what reflector 1 has accepted alone.
 `Import.hasLostSource` delays the sweep only by `sweepDelay`.
@@ -22,4 +22,4 @@ A rolling restart with intact disks therefore postpones nothing. Test: `TestReco
 **Cost and remainder:** such a record stays for as long if it was deleted and its rack has then failed. The other nodes still lack a live one until its rack returns.
 Reporting a lost history for every empty disk would repair that, but would stop aging for an hour after each replaced disk, because some switch is always absent.
 
-The expected failure `test/bugs/known/one_lost_disk_withholds_only_copy.py` shows what remains.
+The expected failure `test/bugs/recovery/one_lost_disk_withholds_only_copy.py` shows what remains.

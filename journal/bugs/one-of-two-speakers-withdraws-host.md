@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/one_of_two_speakers_withdraws_host.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/one_of_two_speakers_withdraws_host.py` shows it.
 
 An UPDATE proves the absence of an address only if the gateway lacks no other speaker of that VTEP.

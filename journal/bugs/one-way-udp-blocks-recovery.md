@@ -1,6 +1,6 @@
 # A switch that receives no UDP blocks the recoveries of other nodes without a bound
 
-Found by an independent tester (a model). `test/bugs/known/one_way_udp_blocks_recovery.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/one_way_udp_blocks_recovery.py` shows it.
 
 - **Promise:** C30, C31. docs/protocol.md, Exclusion, bounds the wait for a session without an answer by 32.5 s.
 - **Trigger:** a packet filter drops the datagrams to switch 4. Its TCP and its outbound datagrams work. Reflector 2, reflector 1 and switch 3 then restart in turn, with intact disks.

@@ -1,6 +1,6 @@
 # An outdated copy of the stays leaves a returned VM in no rack
 
-Found by an independent tester (a model). `test/bugs/guests/outdated_copy_supersedes_returned_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/outdated_copy_supersedes_returned_vm.py` shows it.
 
 - **Promise:** B3, H12.
 - **Trigger:** The disk of `FILE.vms` is full. A managed VM moves from the `vms` of rack 1 to those of rack 2, and back. Rack 1 applies the return by a reboot.

@@ -21,4 +21,4 @@ With both guests keeping the IP, the former owner won 2 of 40 failovers before t
 
 Tests: the script, `TestReclaimOfSiblingCountsForTheRack`, `TestReclaimedIPIsWithdrawnAfterItsRemoval`.
 
-The script is `test/bugs/guests/overlapping_failover_restores_former_owner.py`.
+The script is `test/bugs/forwarding/overlapping_failover_restores_former_owner.py`.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/stress/oversize-flood-starves-other-tenant.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/oversize-flood-starves-other-tenant.py` shows it.
 
 In a rack, each port has its own limit of errors and log lines, whichever MAC it sends from. A switch has 64 limits per tenant segment, which it frees after a minute without use.
 

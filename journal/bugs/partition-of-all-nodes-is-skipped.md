@@ -12,4 +12,4 @@
 
 ## Fix
 
-Found by an independent tester (a model). The rule now applies to the default `from` too. `plan.TestPartitionOfEveryNodeCutsEveryPair` and `test/bugs/newcomer/partition_of_all_nodes_is_skipped.py` show it.
+Found by an independent tester (a model). The rule now applies to the default `from` too. `plan.TestPartitionOfEveryNodeCutsEveryPair` and `test/bugs/lab/partition_of_all_nodes_is_skipped.py` show it.

@@ -20,6 +20,6 @@
 
 A switch that cannot probe a departed address says so in its BFD discriminator, and the rack then announces every VM, however short it has measured the outage. [rack-notices](../rack-notices.md) has the design and its cost.
 
-Tests: `test/bugs/history/paused-rack-never-announces-again.py`, `TestLifecycleModel`.
+Tests: `test/bugs/lifecycle/paused-rack-never-announces-again.py`, `TestLifecycleModel`.
 
 Found by an independent tester (a model).

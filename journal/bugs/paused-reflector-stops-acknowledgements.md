@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/paused-reflector-stops-acknowledgements.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/paused-reflector-stops-acknowledgements.py` shows it.
 
 `answerBarriers` required a replica while any session was open. It now ignores a reflector that is skipped, by silence or by exclusion.
 Cost: after `recovery_timeout` of a pause, routes are acknowledged from one disk, as after a crash or in a partition.

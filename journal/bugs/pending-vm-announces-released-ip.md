@@ -13,7 +13,7 @@ Found by an independent tester (a model).
   `receiveFrame` (internal/edge/ingress.go) floods the rack's frame, because `snoopARP` reports a further IP. `LearnSource` (internal/edge/learning/learn.go) prefers that IP to the record's as the target of its probes.
 - **0e3c786:** fails too.
 
-Tests: `test/bugs/guests/pending_vm_announces_released_ip.py`.
+Tests: `test/bugs/forwarding/pending_vm_announces_released_ip.py`.
 
 ## Fix
 

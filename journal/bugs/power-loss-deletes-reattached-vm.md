@@ -1,6 +1,6 @@
 # A power loss repeats the detach of a VM that was attached again
 
-Found by an independent tester (a model). `test/bugs/guests/power_loss_deletes_reattached_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/power_loss_deletes_reattached_vm.py` shows it.
 
 - **Promise:** H10, H12.
 - **Trigger:** The admin socket is on ext4. A managed VM without a device is detached, attached again with the same `sequence`, and `durable`. The power fails 1.5 s later.

@@ -18,4 +18,4 @@ The missing file of a single VM is still not restored, because its deletion retu
 
 Cost: two more `fsync` calls for each save of a configured VM, if the admin socket is on a persistent file system. To begin new stays, both `configured.stays` files must be deleted.
 
-Tests: `TestCopyReplacesUnreadableStaysFile`, `TestCopyReplacesEmptyFileOfMigratedVM`, `test/bugs/guests/power_loss_renews_configured_stay.py`.
+Tests: `TestCopyReplacesUnreadableStaysFile`, `TestCopyReplacesEmptyFileOfMigratedVM`, `test/bugs/lifecycle/power_loss_renews_configured_stay.py`.

@@ -1,6 +1,6 @@
 # A power loss repeats a detach from before a restart of the rack process
 
-Found by an independent tester (a model). `test/bugs/guests/power_loss_repeats_detach_from_before_restart.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/power_loss_repeats_detach_from_before_restart.py` shows it.
 
 - **Promise:** H10, H12.
 - **Trigger:** A managed VM without a device is detached, `/v1/restart` follows at once, and the VM is attached again. The power fails 1.5 s after it is durable.

@@ -1,6 +1,6 @@
 # A power loss revives a deleted managed VM
 
-Found by an independent tester (a model). `test/bugs/guests/power_loss_revives_deleted_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/power_loss_revives_deleted_vm.py` shows it.
 
 - **Promise:** H13, and docs/hosts.md (Restarts): a detach is written before it takes effect.
 - **Trigger:** The admin socket is on ext4. The example agent deletes a managed VM without a device. The power fails 2 s after the withdrawal.

@@ -1,6 +1,6 @@
 # A power loss revives a migrated VM whose IP was edited
 
-Found by an independent tester (a model). `test/bugs/operator/power_loss_revives_edited_inventory_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/power_loss_revives_edited_inventory_vm.py` shows it.
 
 - **Promise:** B3, and "Only a VM that the file lacks begins a new stay" (docs/hosts.md).
 - **Trigger:** a VM of the inventory migrates. `config apply -i` saves another `ip` for it, and its first machine loses power before the restart.

@@ -7,4 +7,4 @@
 **Fix:** they order only routes that locate one host: type 2, and type 5 with a whole address as its prefix. The second keeps the released behavior for fabrics that advertise moving hosts as /32 or /128 routes.
 The RIB's model test had the same wrong rule for type 1 routes, and now has the corrected one.
 
-Test: `test/bugs/reports/prefix_route_ignores_mobility.py`.
+Test: `test/bugs/gateway/prefix_route_ignores_mobility.py`.

@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 `vm prepare` detaches a superseded port of the destination first. In the API, an inactive attach replaces one, unless it may be the repetition of that port's own attach.
 
-Tests: `test/bugs/guests/prepare_on_superseded_port_loses_frames.py`.
+Tests: `test/bugs/lifecycle/prepare_on_superseded_port_loses_frames.py`.

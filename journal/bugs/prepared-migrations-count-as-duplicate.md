@@ -1,6 +1,6 @@
 # Prepared migrations of a managed guest are reported as a duplicate address
 
-Found by an independent tester (a model). `test/bugs/known/prepared_migrations_count_as_duplicate.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/prepared_migrations_count_as_duplicate.py` shows it.
 
 - **Promise:** C17, O29. docs/operations.md: a MAC is a duplicate "once a switch has reclaimed it three times".
 - **Trigger:** no fault. A managed guest migrates between two racks by `prepare`, `activate` and `detach --migration`, under consecutive sequences. It leaves one rack three times, each within a minute of the last.

@@ -19,4 +19,4 @@ The first version also ignored gratuitous ARP and multicast advertisements, and 
 
 Tests: the script, `TestProxyFrameKeepsFurtherMACActive`, `TestDelayedFrameOfFormerOwnerCausesProbe`.
 
-The script is `test/bugs/guests/proxy_reply_deactivates_further_mac.py`.
+The script is `test/bugs/forwarding/proxy_reply_deactivates_further_mac.py`.

@@ -25,4 +25,4 @@ An inactive port of the same address carries the record along. The repetition of
 
 Cost: 0e3c786 logs such a file as invalid, and restores nothing from it.
 
-Tests: `test/bugs/history/rack-restart-forgets-deletion.py`, `TestRestartKeepsPreparedMigrationAndUnansweredDeletion`.
+Tests: `test/bugs/lifecycle/rack-restart-forgets-deletion.py`, `TestRestartKeepsPreparedMigrationAndUnansweredDeletion`.

@@ -26,4 +26,4 @@ That made it [yield to an older stay](restored-vm-yields-to-older-stay.md) too, 
 
 Cost: a restored, managed VM without a device does not reclaim its address after a mistaken attach elsewhere. It needs `vm activate`.
 
-Tests: `TestRestoredManagedVMIsSupersededAfterAcceptance`, `TestRestoredUnmanagedVMIsSupersededAfterVerification`, `test/bugs/known/rack_restart_in_partition_revives_moved_vm.py`.
+Tests: `TestRestoredManagedVMIsSupersededAfterAcceptance`, `TestRestoredUnmanagedVMIsSupersededAfterVerification`, `test/bugs/lifecycle/rack_restart_in_partition_revives_moved_vm.py`.

@@ -9,4 +9,4 @@
 - **Fix:** a bucket's state is valid for one rate and burst, so a reload that changes `limits` refills every bucket (`RefillBuckets`).
 - **Cost:** one more burst at such a reload, as after a restart.
 
-Tests: `test/bugs/guests/raised_learning_rate_stops_learning.py`, `TestRaisedRatesApplyAtOnce`.
+Tests: `test/bugs/recovery/raised_learning_rate_stops_learning.py`, `TestRaisedRatesApplyAtOnce`.

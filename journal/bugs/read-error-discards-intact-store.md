@@ -6,4 +6,4 @@
 - **Fix:** an I/O error proves no corruption, so `Load` returns it and changes nothing. A running reflector still rewrites its store, because it has the table in memory.
 - **Cost:** after a permanent EIO, such as a bad sector or a checksum error of the file system, the reflector starts only once the operator has moved the database away. The error says so.
 
-Tests: `test/bugs/connectors/read_error_discards_intact_store.py`, `TestTransientReadErrorAtStartLosesNothing`.
+Tests: `test/bugs/recovery/read_error_discards_intact_store.py`, `TestTransientReadErrorAtStartLosesNothing`.

@@ -1,6 +1,6 @@
 # A reboot during a cold migration leaves a VM in two racks
 
-Found by an independent tester (a model). `test/bugs/operator/reboot_during_cold_migration_duplicates_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/reboot_during_cold_migration_duplicates_vm.py` shows it.
 
 - **Promise:** B3, C32.
 - **Trigger:** `vm detach --migration` removes an unmanaged VM of the inventory from rack 1. That machine reboots, and the VM is then attached to rack 2.

@@ -1,6 +1,6 @@
 # A reboot in a partition lets an old stay override a migration
 
-Found by an independent tester (a model). `test/bugs/operator/reboot_in_partition_overrides_migration.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/reboot_in_partition_overrides_migration.py` shows it.
 
 - **Promise:** B3, C14.
 - **Trigger:** a managed VM of the inventory migrates across a partition. The source's machine reboots, its rack process restarts once more, and the partition heals.

@@ -1,6 +1,6 @@
 # A reboot revives a deleted VM whose IP another guest has
 
-Found by an independent tester (a model). `test/bugs/operator/reboot_revives_deleted_owner_of_reused_ip.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/reboot_revives_deleted_owner_of_reused_ip.py` shows it.
 
 - **Promise:** H13, H17.
 - **Trigger:** a managed VM of the inventory is deleted, a guest in rack 2 gets its IP, and rack 1's machine reboots.

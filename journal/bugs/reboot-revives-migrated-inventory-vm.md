@@ -8,7 +8,7 @@
 - **Cause:** The VM files are in `ADMIN_SOCKET.vms`, and `getAdminPath` (internal/ops/deploy/nodes.go) puts that on the tmpfs `/run`. `RuntimeDirectoryPreserve` covers only a restart of the unit. The unit's `StateDirectory` is unused.
 - **0e3c786:** has it (1 run).
 
-Found by an independent tester (a model). `test/bugs/operator/reboot_revives_migrated_inventory_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/reboot_revives_migrated_inventory_vm.py` shows it.
 
 ## Fix
 

@@ -1,6 +1,6 @@
 # A reboot takes a migrated VM from a stopped rack
 
-Found by an independent tester (a model). `test/bugs/operator/reboot_supersedes_vm_of_stopped_rack.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/reboot_supersedes_vm_of_stopped_rack.py` shows it.
 
 - **Promise:** B3.
 - **Trigger:** an unmanaged VM of the inventory migrates to rack 2. That process is down for longer than `address_timeout`, rack 1's machine reboots, and rack 2 returns.

@@ -13,4 +13,4 @@ An IP has one claim and one check, and a reply finds its task by the nonce. Repl
 
 **Cost:** a second task and its probes for an IP that is requested during its claim.
 
-**Tests:** `test/bugs/reports/reclaimed_ip_is_not_verified.py` and `edge.TestClaimDoesNotPreventVerification`.
+**Tests:** `test/bugs/forwarding/reclaimed_ip_is_not_verified.py` and `edge.TestClaimDoesNotPreventVerification`.

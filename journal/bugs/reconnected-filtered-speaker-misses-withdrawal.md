@@ -8,4 +8,4 @@
 
 **Fix:** The RIB keeps each former target that a configured filter has, whether its speaker is connected or not. The configuration bounds that list. `TestFilteredPeerGetsWithdrawalThatItMissedWhileDisconnected` fails without it.
 
-Test: `test/bugs/connectors/reconnected_filtered_speaker_misses_withdrawal.py`.
+Test: `test/bugs/gateway/reconnected_filtered_speaker_misses_withdrawal.py`.

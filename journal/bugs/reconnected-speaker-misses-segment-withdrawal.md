@@ -6,7 +6,7 @@
 - **Cause:** `Config.FilterTargets` has only the configured targets. `recordFormerTargets` in `internal/interop/rib/formertargets.go` takes ES-Import targets from connected peers, and ignores the `segmentTargetCounts` of a retained source.
 - **Release:** 0e3c786 sends a filtered speaker no type 4 route, so the script's setup fails.
 
-Test: `test/bugs/connectors/reconnected_speaker_misses_segment_withdrawal.py`.
+Test: `test/bugs/gateway/reconnected_speaker_misses_segment_withdrawal.py`.
 
 ## Fix
 

@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/reconnection_in_mesh_partition_fails_links.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/reconnection_in_mesh_partition_fails_links.py` shows it.
 
 With an incomplete mesh, a VTEP that has yet to repeat the per-ES route of a link that is up stays unheard until that route or its End-of-RIB. Cost: up to 30 s for a speaker without End-of-RIB whose link has failed.

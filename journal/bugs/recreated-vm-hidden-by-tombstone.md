@@ -24,4 +24,4 @@ The fix of `restored-vm-hidden-by-tombstone` changed only the rack's revision, w
 A switch or reflector remembers each tombstone to which a later claim has lost (`internal/replication/replica/hidden.go`). Once the floor has passed it, it collects that tenant segment and compares it with the sender's.
 Replacing a collectable tombstone on arrival would not do: a batch of changes precedes the floor in its stream.
 
-Tests: `test/bugs/known/recreated_vm_hidden_by_tombstone.py`, `TestSwitchRequestsARecordThatACollectedTombstoneHid`, `TestReflectorRequestsARecordThatACollectedTombstoneHid`.
+Tests: `test/bugs/recovery/recreated_vm_hidden_by_tombstone.py`, `TestSwitchRequestsARecordThatACollectedTombstoneHid`, `TestReflectorRequestsARecordThatACollectedTombstoneHid`.

@@ -8,7 +8,7 @@
 - **Cause:** `openCopies` (internal/daemon/vmcopies.go) restores the detachment from the configuration directory. The destination keeps no copy, because the VM is not in its configuration.
 - **0e3c786 and 012c370:** Neither has it (1 run each).
 
-Found by an independent tester (a model). `test/bugs/operator/redeployment_omits_inventory_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/redeployment_omits_inventory_vm.py` shows it.
 
 **Fixed in 0.4** by [one store](../vm-store.md). It was open in 0.3. A rack process cannot tell this from a reboot, after which the VM must stay away. The copies were kept, because an older location that wins is worse.
 

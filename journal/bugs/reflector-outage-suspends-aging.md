@@ -25,4 +25,4 @@ A switch ignores the lost history of a reflector that is verified beyond the flo
 
 Not repaired: collection still waits for the dead switch, for at most an hour.
 
-Tests: `test/bugs/known/reflector_outage_suspends_aging.py`, `TestAddressTimesOutAfterAnOutageThatHasLostNoDisk`.
+Tests: `test/bugs/recovery/reflector_outage_suspends_aging.py`, `TestAddressTimesOutAfterAnOutageThatHasLostNoDisk`.

@@ -1,6 +1,6 @@
 # After a reflector's removal, a copy brings back an address that has timed out
 
-Found by an independent tester (a model). `test/bugs/known/reflector_removal_revives_timed_out_address.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/reflector_removal_revives_timed_out_address.py` shows it.
 
 - **Promise:** C21.
 - **Trigger:** that of [the restart](reflector-restart-revives-timed-out-address.md), but reflector 2 stops and is removed from the `mesh`.

@@ -1,6 +1,6 @@
 # After a reflector's restart with its disk, a switch keeps a deleted address
 
-Found by an independent tester (a model). `test/bugs/known/reflector_restart_keeps_deleted_address.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/reflector_restart_keeps_deleted_address.py` shows it.
 
 - **Promise:** C21, C32. docs/protocol.md, Collection, keeps only a record "that fewer than two reflectors had".
 - **Trigger:** reflector 2 restarts with its disk. Before the next verification step, both reflectors get a new VM, and switch 3 is cut off. The VM is deleted and collected, and the only switch of its rack fails before the heal.

@@ -1,6 +1,6 @@
 # A restart of the reflectors brings back the addresses of an expired rack
 
-Open, and a regression: 0.3 passes `test/bugs/known/reflector_restart_revives_expired_rack.py`. A model found it by running the same faults on both releases.
+Open, and a regression: 0.3 passes `test/bugs/recovery/reflector_restart_revives_expired_rack.py`. A model found it by running the same faults on both releases.
 
 **Steps.** A rack process stops, and its addresses time out. Its switches are then stopped too, as when a dead rack is powered off, and every reflector restarts.
 The reflectors answer with the old location again, and no timeout follows. A switch that restarts later takes that location. With two reflectors, the switches that kept running still

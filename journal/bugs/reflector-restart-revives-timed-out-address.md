@@ -1,6 +1,6 @@
 # After a reflector's restart, a switch's copy brings back an address that has timed out
 
-Found by an independent tester (a model). `test/bugs/known/reflector_restart_revives_timed_out_address.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/reflector_restart_revives_timed_out_address.py` shows it.
 
 - **Promise:** C21. The README lists this only while a reflector is absent.
 - **Trigger:** that of [the absent reflector](absent-reflector-revives-timed-out-address.md), but reflector 2 restarts at once with its disk. It has served for 4 s when switch 3 returns.

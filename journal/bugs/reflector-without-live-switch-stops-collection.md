@@ -21,4 +21,4 @@ A switch that another reflector has flushed could count as evidence.
 
 ## Fix
 
-A reflector that has heard all its switches is such evidence too. Tests: `test/bugs/known/reflector_without_live_switch_stops_collection.py`, `TestNewHistoryNeedsASwitchThatSomeReflectorHasHeard`.
+A reflector that has heard all its switches is such evidence too. Tests: `test/bugs/recovery/reflector_without_live_switch_stops_collection.py`, `TestNewHistoryNeedsASwitchThatSomeReflectorHasHeard`.

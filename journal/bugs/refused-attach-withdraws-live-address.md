@@ -19,4 +19,4 @@ A migration still announces first, because its guest is in no rack meanwhile, an
 
 Cost: an attach announces one round trip of the link later, or up to 500 ms later while a switch is silent and its link not yet down.
 
-Tests: `test/bugs/guests/refused_attach_withdraws_live_address.py`, `TestAttachThatOneSwitchRefusesAnnouncesNothing`.
+Tests: `test/bugs/lifecycle/refused_attach_withdraws_live_address.py`, `TestAttachThatOneSwitchRefusesAnnouncesNothing`.

@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 The destination validates a request before it opens the device. After a later failure, `Device.Revert` hands a device over again if it came by a handover.
 
-Tests: `test/bugs/guests/refused_migration_drops_carrier.py`.
+Tests: `test/bugs/lifecycle/refused_migration_drops_carrier.py`.

@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 The rollback is no longer an attach, but `/v1/vm/migration/abort`, which checks neither the MTU nor the admission. See [interrupted-migrate-loses-vm](interrupted-migrate-loses-vm.md).
 
-Tests: `test/bugs/guests/refused_migration_leaves_vm_in_no_rack.py`.
+Tests: `test/bugs/lifecycle/refused_migration_leaves_vm_in_no_rack.py`.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/refused-switch-blocks-recovery.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/refused-switch-blocks-recovery.py` shows it.
 
 A reflector that rejects a first Hello neither answers nor counts that switch's contact probes until it accepts one. Each is then silent for the other, and is skipped after `recovery_timeout`.
 Any other repeated closure, such as at `addresses_per_rack`, ends by [exclusion](tcp-blocked-switch-blocks-recovery.md).

@@ -1,6 +1,6 @@
 # A reloaded `address_timeout` does not apply to a VM that is already silent
 
-Found as an intermittent failure of `test/bugs/connectors/gobgp_withdraws_vm_after_session_outage.py`.
+Found as an intermittent failure of `test/bugs/gateway/gobgp_withdraws_vm_after_session_outage.py`.
 
 - **Promise:** C33, and the reloadable keys of docs/operations.md.
 - **Trigger:** a VM has missed a probe, and `config apply` then lowers `address_timeout` from 300 s to 10 s.
@@ -13,4 +13,4 @@ Found as an intermittent failure of `test/bugs/connectors/gobgp_withdraws_vm_aft
 - **Fix:** a reload that changes the timeout makes the waiting probes due, and moves the deadlines of the IPs (`RescheduleAging`).
 - **Cost:** one more round of probes per silent address or IP at such a reload, within the usual budgets.
 
-Tests: `test/bugs/connectors/reloaded_address_timeout_is_late.py`, `TestReloadedTimeoutAppliesToSilentAddress`, `TestReloadedTimeoutAppliesToSilentIP`.
+Tests: `test/bugs/recovery/reloaded_address_timeout_is_late.py`, `TestReloadedTimeoutAppliesToSilentAddress`, `TestReloadedTimeoutAppliesToSilentIP`.

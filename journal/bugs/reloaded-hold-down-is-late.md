@@ -8,4 +8,4 @@
 - **Fix:** a reload moves every deadline by the change (`RescheduleIdle`), which keeps their order.
 - **Cost:** one pass over the queue per reload.
 
-Tests: `test/bugs/guests/reloaded_hold_down_is_late.py`, `TestReloadedHoldDownAppliesToEverySegment`.
+Tests: `test/bugs/recovery/reloaded_hold_down_is_late.py`, `TestReloadedHoldDownAppliesToEverySegment`.

@@ -21,4 +21,4 @@
 Each handshake, accepted or dialed, now waits for a reload that began after it did. The reload runs off the event loop, and the TLS layer holds the peer's first bytes meanwhile. The admin API had the same mistake
 during a concurrent reload. Cost: a goroutine and two `stat` calls per handshake. If the disk hangs for 1 s, the earlier files are used.
 
-Found by an independent tester (a model). `test/bugs/guards/removed_authority_admits_switch.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/removed_authority_admits_switch.py` shows it.

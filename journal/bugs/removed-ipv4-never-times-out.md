@@ -12,7 +12,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/removed_ipv4_never_times_out.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/removed_ipv4_never_times_out.py` shows it.
 
 A rack answers an aging probe for the MAC alone if the guest sends any other frame first. Such an answer now starts the aging of `Address.IP`, which ends at the first answer at that IP.
 At its timeout the switch sends a tombstone for the IP, and learns the address again without it. A tombstone alone would not do: it is collected, and the address would then be answered again.

@@ -18,14 +18,14 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/removed-link-stays-after-reflector-restart.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/removed-link-stays-after-reflector-restart.py` shows it.
 
 A reflector that has no record of a configured link, whose switch is ready without that rack, writes its removal under fabric time. If the switch has removed a
 [placeholder](forgotten-sibling-times-out-live-rack.md), the reflector raises that removal to fabric time, so that it supersedes what other switches hold.
 
 ## A link that has also left every configuration
 
-Only the other switches know it then (`durability/unconfigured_link_stays_next_hop.py`).
+Only the other switches know it then (`recovery/unconfigured_link_stays_next_hop.py`).
 
 | option | verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # The file of a configured VM outlasts its rack's removal, and supersedes the VM at a later restart
 
-Found by an independent tester (a model). `test/bugs/guests/removed_rack_leaves_file_of_configured_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/removed_rack_leaves_file_of_configured_vm.py` shows it.
 
 - **Promise:** B4, H12.
 - **Trigger:** a managed VM of `vms` gets its own file, by a canceled migration. One reload removes its rack from the process, and another adds it again. The VM is `durable`. Then the process restarts.

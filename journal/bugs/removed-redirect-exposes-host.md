@@ -17,4 +17,4 @@ Found by an independent tester (a model).
 `Device.Verify` adds both filters again and sets `evpnN` up, once a second and at each call for the VM. It fails the VM if it cannot.
 That left up to a second of exposure, and a lasting one behind another program's filter. [A second redirection](../fail-closed-interfaces.md) has ended both.
 
-Tests: `test/bugs/reports/removed_redirect_exposes_host.py`, `TestRedirectionIsRepairedAndEndsWithDetach`.
+Tests: `test/bugs/lifecycle/removed_redirect_exposes_host.py`, `TestRedirectionIsRepairedAndEndsWithDetach`.

@@ -1,6 +1,6 @@
 # After a failed reflector is removed, an old timeout withdraws the stay that it acknowledged
 
-Found by an independent tester (a model). `test/bugs/known/removed_reflector_lets_timeout_withdraw_stay.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/removed_reflector_lets_timeout_withdraw_stay.py` shows it.
 
 - **Promise:** B4, C16, C18.
 - **Trigger:** that of [the old timeout](old-timeout-withdraws-returned-vm.md), until reflector 1 has acknowledged the later stay alone. Reflector 1 then fails, and is removed from the `mesh` of reflector 2 before the switches reconnect. The VM's own switch stays cut off.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/guards/removed_segment_stays_imported.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/removed_segment_stays_imported.py` shows it.
 
 RackSegments, and each change that points to a rack of the switch, caused a join without a look at `segments`. Both now go through `JoinIfPermitted`. The switch remembers such a tenant segment, and imports
 it when a link permits it again, or for [a deletion](k20-removed-segment-keeps-address.md).

@@ -6,4 +6,4 @@
 - **Fix:** it also deletes the stale paths of each source whose last address is not allowed (`DeleteRetainedPaths`).
 - **Cost:** a speaker that is renumbered during its restart loses them too, once the old prefix is removed.
 
-Tests: `test/bugs/connectors/removed_speaker_keeps_retained_routes.py`, `TestRetainedPathsEndWithPermissionOfTheirSource`.
+Tests: `test/bugs/gateway/removed_speaker_keeps_retained_routes.py`, `TestRetainedPathsEndWithPermissionOfTheirSource`.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/renumbered_vtep_duplicates_broadcasts.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/renumbered_vtep_duplicates_broadcasts.py` shows it.
 
 Two rules. The ingress sends a VTEP one copy, whatever racks it has. And a link outlives no configuration: `reflector/orphans.go` now judges each third-party link, not each rack.
 

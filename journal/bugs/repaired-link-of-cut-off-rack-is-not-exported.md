@@ -8,6 +8,6 @@
 - **Cause:** `classifyAttachments` (internal/interop/gateway/export.go) skips an attachment with the state `LinkDown` even if its switch has replied. A cut-off switch cannot update that record.
 - **0e3c786:** has it.
 
-Found by an independent tester (a model). `test/bugs/connectors/repaired_link_of_cut_off_rack_is_not_exported.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/repaired_link_of_cut_off_rack_is_not_exported.py` shows it.
 
 **Fix:** the record of an unreachable switch decides nothing. Its link is asked whatever its state, and a reply exports it. Test: `TestCutOffRackIsExportedWhileItsSwitchesAnswer`.

@@ -1,6 +1,6 @@
 # A repeated activation revives a VM that was deleted later
 
-Found by an independent tester (a model). `test/bugs/known/repeated_activation_revives_deleted_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/repeated_activation_revives_deleted_vm.py` shows it.
 
 - **Promise:** H12, H13, B3.
 - **Trigger:** rack 1 has no link, and its managed VM without a device is attached in rack 2 with the same `sequence`. The orchestrator activates it in rack 1, activates it in rack 2, and deletes it in rack 2. Rack 1's process restarts.

@@ -1,6 +1,6 @@
 # A repeated deletion supersedes a running VM
 
-Found by an independent tester (a model). `test/bugs/operator/repeated_deletion_supersedes_running_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/repeated_deletion_supersedes_running_vm.py` shows it.
 
 - **Promise:** C16, H10.
 - **Trigger:** a managed VM without a device is activated in rack 2, across a partition. The orchestrator activates it in rack 1 without detaching it from rack 2, deletes it in rack 1, and activates it in rack 2 again. Rack 2's process restarts, and the partition heals.

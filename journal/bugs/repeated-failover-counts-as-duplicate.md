@@ -19,6 +19,6 @@ Found by an independent tester (a model).
 
 Both are undone. An unanswered probe is no evidence of absence, and an unreported duplicate is worse than a delayed failover.
 
-Test: `test/bugs/guests/repeated_failover_counts_as_duplicate.py`, an expected failure.
+Test: `test/bugs/lifecycle/repeated_failover_counts_as_duplicate.py`, an expected failure.
 
 **Fixed in 0.4** by [another form of probe](../address-probe.md).

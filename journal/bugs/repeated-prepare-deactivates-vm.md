@@ -17,4 +17,4 @@ Found by an independent tester (a model).
 `vm prepare` fails unless the VM is active at the source and not at the destination. The source also saves the destination, so a restart needs no repetition.
 The API still lets an inactive attach with a higher `sequence` replace an active port: an orchestrator needs that for a VM that returns before its old port is superseded.
 
-Tests: `test/bugs/guests/repeated_prepare_deactivates_vm.py`, `TestRestartKeepsPreparedMigrationAndUnansweredDeletion`.
+Tests: `test/bugs/lifecycle/repeated_prepare_deactivates_vm.py`, `TestRestartKeepsPreparedMigrationAndUnansweredDeletion`.

@@ -1,6 +1,6 @@
 # A VLAN IP that a guest gets after `vm prepare` never reaches the destination
 
-Found by an independent tester (a model). `test/bugs/guests/repeated_prepare_omits_new_probe_target.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/repeated_prepare_omits_new_probe_target.py` shows it.
 
 - **Promise:** H14, and docs/hosts.md (Announcements): `prepare` passes on the IPs behind VLAN tags.
 - **Trigger:** An unmanaged guest first uses its only IP, on a VLAN, after `vm prepare`. The command is repeated. The guest migrates, and then only answers probes.

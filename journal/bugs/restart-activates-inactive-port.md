@@ -22,4 +22,4 @@ Found by an independent tester (a model).
 
 The same cause and fix as [restart-lets-inactive-port-send](restart-lets-inactive-port-send.md).
 
-Tests: `test/bugs/history/restart-activates-inactive-port.py`.
+Tests: `test/bugs/lifecycle/restart-activates-inactive-port.py`.

@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 The MTU is checked only when a request opens a device. A restart, a replacement and the return from a migration accept the device as it is, also after `underlay_mtu` was lowered.
 
-Tests: `test/bugs/reports/restart_fails_guest_with_raised_mtu.py`.
+Tests: `test/bugs/lifecycle/restart_fails_guest_with_raised_mtu.py`.

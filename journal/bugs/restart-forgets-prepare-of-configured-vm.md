@@ -14,4 +14,4 @@ Found by an independent tester (a model). It has a low priority.
 
 A configured VM gets a file at its first change. The file is marked, so that the VM still leaves when the configuration drops it.
 
-Tests: `test/bugs/guests/restart_forgets_prepare_of_configured_vm.py`, `TestRestartContinuesTheStaysOfConfiguredVMs`.
+Tests: `test/bugs/lifecycle/restart_forgets_prepare_of_configured_vm.py`, `TestRestartContinuesTheStaysOfConfiguredVMs`.

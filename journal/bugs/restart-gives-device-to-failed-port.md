@@ -22,4 +22,4 @@ Found by an independent tester (a model).
 
 The same cause and fix as [failed-vm-takes-reused-interface](failed-vm-takes-reused-interface.md).
 
-Tests: `test/bugs/history/restart-gives-device-to-failed-port.py`.
+Tests: `test/bugs/lifecycle/restart-gives-device-to-failed-port.py`.

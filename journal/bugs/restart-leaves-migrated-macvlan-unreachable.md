@@ -1,6 +1,6 @@
 # A restart of the destination's rack process leaves a migrated macvlan unreachable
 
-Found by an independent tester (a model). `test/bugs/guests/restart_leaves_migrated_macvlan_unreachable.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/restart_leaves_migrated_macvlan_unreachable.py` shows it.
 
 - **Promise:** B3, H15, H17.
 - **Trigger:** A guest migrates with a silent macvlan in the subnet of its `eth0`, with `rp_filter=2` and `arp_ignore=1`. The destination's rack process restarts before a client sends to the macvlan.

@@ -18,4 +18,4 @@ An activation is saved before it takes effect ([crash-forgets-durable-activation
 
 That left a guest inactive whose RARP no process had read, and [was narrowed](destination-crash-leaves-guest-inactive.md) to the frames of an idle interface.
 
-Tests: `test/bugs/guests/restart_lets_inactive_port_send.py`, `TestEveryOperationInEveryVMState`.
+Tests: `test/bugs/lifecycle/restart_lets_inactive_port_send.py`, `TestEveryOperationInEveryVMState`.

@@ -30,5 +30,5 @@ Cost: such a recovery takes 375 ms longer, or as long as the largest rack's anno
 Not repaired: if the racks restart too, nothing tells it from a first start. A rack without a link is not awaited, because no record names it.
 An old disk counts as intact, so its reflector can still serve just before the route of a later VM whose every copy is lost (`dense` seed 33001197).
 
-Tests: `test/bugs/known/restart_of_all_nodes_serves_empty_table.py`, `TestReflectorAsksForRoutesOnceEveryTableIsLost`, `discard-taken-for-isolated-withdrawal.yaml` in `journal/open`,
+Tests: `test/bugs/recovery/restart_of_all_nodes_serves_empty_table.py`, `TestReflectorAsksForRoutesOnceEveryTableIsLost`, `discard-taken-for-isolated-withdrawal.yaml` in `journal/open`,
 and `switch-skipped-after-every-table-is-lost.yaml` and `acknowledged-route-of-a-starting-switch.yaml` in `internal/lab/sim/testdata`.

@@ -18,6 +18,6 @@ Found by an independent tester (a model).
 
 Cost: the devices stay on a host whose rack process is never started again.
 
-Tests: `test/bugs/guests/restart_outage_grows_with_vm_count.py`.
+Tests: `test/bugs/lifecycle/restart_outage_grows_with_vm_count.py`.
 
-The expected failure `test/bugs/guests/rack_restart_loses_frames.py` shows what remains.
+The expected failure `test/bugs/lifecycle/rack_restart_loses_frames.py` shows what remains.

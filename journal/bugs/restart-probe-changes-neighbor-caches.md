@@ -1,6 +1,6 @@
 # A restart of a standby's rack process directs a service IP's traffic to the standby
 
-Found by an independent tester (a model). `test/bugs/guests/restart_probe_changes_neighbor_caches.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/restart_probe_changes_neighbor_caches.py` shows it.
 
 - **Promise:** H14, H17.
 - **Trigger:** After a failover, the standby keeps its macvlan and the service IP, with `arp off`. Its rack process restarts 3 s later.

@@ -16,4 +16,4 @@ Found by an independent tester (a model).
 
 The detach or migration of a configured VM leaves a file, and a start removes that VM before it announces anything. The file goes when the VM is attached again, or has left the configuration.
 
-Tests: `test/bugs/operator/restart_revives_migrated_inventory_vm.py`.
+Tests: `test/bugs/lifecycle/restart_revives_migrated_inventory_vm.py`.

@@ -1,6 +1,6 @@
 # A restart with a stalled configuration disk disconnects every guest
 
-Found by an independent tester (a model). `test/bugs/guests/restart_waits_for_stalled_copy.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/restart_waits_for_stalled_copy.py` shows it.
 
 - **Promise:** H12.
 - **Trigger:** The disk of `FILE.vms` is frozen, but not that of the admin socket. None of the 20 `vms` has changed. `/v1/restart` is called.

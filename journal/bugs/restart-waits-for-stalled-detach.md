@@ -1,6 +1,6 @@
 # A restart after a detach on a stalled block device disconnects every guest
 
-Found by an independent tester (a model). `test/bugs/guests/restart_waits_for_stalled_detach.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/restart_waits_for_stalled_detach.py` shows it.
 
 - **Promise:** H12, H13.
 - **Trigger:** The block device of `ADMIN_SOCKET.vms` stalls, while writes to the page cache succeed. A managed VM without a device is detached. `/v1/restart` is called 2 s later.

@@ -10,4 +10,4 @@ Found by an independent tester (a model); the script was written again from its 
 
 Only a dated frame or the answer to a probe claims an address. So the VM withholds those two, and answers guests without a date.
 
-Tests: `test/bugs/guests/restarted_emulated_vm_is_silent_without_reflectors.py`, `TestRestoredEmulatedVMAnswersGuestWithoutClaim`.
+Tests: `test/bugs/lifecycle/restarted_emulated_vm_is_silent_without_reflectors.py`, `TestRestoredEmulatedVMAnswersGuestWithoutClaim`.

@@ -8,6 +8,6 @@
 - **Cause:** The restarted reflectors have only placeholder attachments of that rack, with the state `LinkDown`. `updateCutOffRack` (internal/interop/gateway/cutoff.go) starts path requests only if some link has another state, and `classifyAttachments` has the same condition.
 - **0e3c786:** exports no cut-off rack at all, so the script's setup fails there. d7d5128 fixed only that case.
 
-Found by an independent tester (a model). `test/bugs/connectors/restarted_gateway_withdraws_cut_off_rack.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/restarted_gateway_withdraws_cut_off_rack.py` shows it.
 
 **Fix:** the record of an unreachable switch decides nothing. Its link is asked whatever its state, and a reply exports it. Test: `TestCutOffRackIsExportedWhileItsSwitchesAnswer`.

@@ -12,7 +12,7 @@ Found by an independent tester (a model).
   `searchOwner` withdraws no IPv6 binding, and a third party's host gets none that would replace it.
 - **0e3c786:** fails too.
 
-Tests: `test/bugs/connectors/restarted_vm_regains_third_party_ip.py`.
+Tests: `test/bugs/gateway/restarted_vm_regains_third_party_ip.py`.
 
 ## Fix
 

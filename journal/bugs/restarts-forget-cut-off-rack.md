@@ -18,6 +18,6 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/restarts-forget-cut-off-rack.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/restarts-forget-cut-off-rack.py` shows it.
 
 A [placeholder](forgotten-sibling-times-out-live-rack.md) now makes the cut-off switches members of their rack. The restarted switches accept their datagrams, and find them by a path search.

@@ -8,7 +8,7 @@
 - **Cause:** A restored VM without a device yields to any higher number (`handleRejection`, internal/rack/versions.go), although that record's claim time precedes the VM's stay.
 - **0e3c786:** fails too (1 run).
 
-Found by an independent tester (a model). `test/bugs/operator/restore_supersedes_vm_with_reused_mac.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/restore_supersedes_vm_with_reused_mac.py` shows it.
 
 ## Fix
 

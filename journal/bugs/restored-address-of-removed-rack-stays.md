@@ -12,7 +12,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/restored_address_of_removed_rack_stays.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/restored_address_of_removed_rack_stays.py` shows it.
 
 Attachments are not stored, so after a restore nothing told a removed rack from one whose switches are stopped, and only the reflectors of its site have it in their files.
 Those now publish a placeholder attachment (down, untested, sequence number 1) for a rack that has addresses and no attachment. A rack that still has none 6 s after every reflector serves is in no file, and its addresses

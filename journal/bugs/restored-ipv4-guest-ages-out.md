@@ -12,4 +12,4 @@ The rack keeps an IPv4 address that the guest has used in ARP, and puts it into 
 
 A first guess was the restore from the VM file. 20 kinds of guest survived a restart and an upgrade in both builds, but that search found [an older bug](silent-guest-stays-unknown-after-rack-outage.md).
 
-Tests: `test/bugs/guests/restored_ipv4_guest_ages_out.py`, `TestProbeWithoutIPUsesGuestIPAlsoAfterRestart`.
+Tests: `test/bugs/lifecycle/restored_ipv4_guest_ages_out.py`, `TestProbeWithoutIPUsesGuestIPAlsoAfterRestart`.

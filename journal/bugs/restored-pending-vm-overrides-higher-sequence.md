@@ -1,6 +1,6 @@
 # A restored VM that was pending overrides its later stay, which has a higher sequence
 
-Found by an independent tester (a model). `test/bugs/known/restored_pending_vm_overrides_higher_sequence.py` shows it. The restored VM must have no device; the later stay may be a guest.
+Found by an independent tester (a model). `test/bugs/lifecycle/restored_pending_vm_overrides_higher_sequence.py` shows it. The restored VM must have no device; the later stay may be a guest.
 
 - **Promise:** B3, C14, H12.
 - **Trigger:** the process of rack 1 is killed while its managed VM with sequence 1 is `pending`. The VM is attached in rack 2 with sequence 2, and becomes `durable`. Rack 1 restarts during a partition of the two sites, which then heals.

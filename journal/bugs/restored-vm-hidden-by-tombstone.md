@@ -20,6 +20,6 @@
 
 A restored VM is announced as one that may have expired. If the switch does not know the address, the rack raises its revision above any tombstone of the stay ([rack-revisions](../rack-revisions.md)). Attaching a failed VM again under its number gives it a new revision too.
 
-Test: `test/bugs/durability/restored-vm-hidden-by-tombstone.py`.
+Test: `test/bugs/lifecycle/restored-vm-hidden-by-tombstone.py`.
 
 Found by an independent tester (a model).

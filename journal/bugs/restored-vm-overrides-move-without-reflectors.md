@@ -1,6 +1,6 @@
 # A restored unmanaged VM overrides a move that had no reflector
 
-Found by an independent tester (a model). `test/bugs/known/restored_vm_overrides_move_without_reflectors.py` shows it. It affects only unmanaged VMs without a device.
+Found by an independent tester (a model). `test/bugs/lifecycle/restored_vm_overrides_move_without_reflectors.py` shows it. It affects only unmanaged VMs without a device.
 
 - **Promise:** B3, H12, and docs/hosts.md, Restarts: "One that has moved meanwhile becomes `superseded`".
 - **Trigger:** the process of rack 1 is killed, and its VM is attached in rack 2, whose switches have no reflector. The process restarts 2 s later, and the sessions return after another 2 s.
@@ -19,4 +19,4 @@ and the switch then takes a number at most 100 ms after the arrival. It still ta
 
 Tests: the script, `TestDelayedFirstClaimIsDatedByArrival`.
 
-The expected failure `test/bugs/known/restored_vm_overrides_move_before_collection.py` shows what remains.
+The expected failure `test/bugs/lifecycle/restored_vm_overrides_move_before_collection.py` shows what remains.

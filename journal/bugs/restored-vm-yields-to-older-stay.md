@@ -16,4 +16,4 @@ Found by an independent tester (a model). It affects only VMs without a device.
 A restart must not change how a VM meets a duplicate. Once a switch has accepted it, a restored VM yields only to a higher number or, if it is unmanaged, to a claim from before its process started.
 Any other claim is a duplicate, with which it competes as before. To supersede every emulated VM would end the documented report of duplicates.
 
-Tests: `test/bugs/guests/restored_vm_yields_to_older_stay.py`, `TestRestoredManagedVMCompetesWithADuplicate`, `TestRestoredUnmanagedVMCompetesWithADuplicate`.
+Tests: `test/bugs/lifecycle/restored_vm_yields_to_older_stay.py`, `TestRestoredManagedVMCompetesWithADuplicate`, `TestRestoredUnmanagedVMCompetesWithADuplicate`.

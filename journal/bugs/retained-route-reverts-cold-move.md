@@ -1,6 +1,6 @@
 # A retained route moves a host back after a move without MAC Mobility
 
-Found by an independent tester (a model). `test/bugs/connectors/retained_route_reverts_cold_move.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/retained_route_reverts_cold_move.py` shows it.
 
 - **Promise:** X14, B3.
 - **Trigger:** one of two gateways loses its session to VTEP 20, and retains its routes by graceful restart. VTEP 20 withdraws a host at the other gateway. VTEP 21 then learns it as a new host, with the same MAC Mobility number 0, and the other gateway writes that first. VTEP 20 reconnects with its forwarding state, and takes 4 s to send End-of-RIB.

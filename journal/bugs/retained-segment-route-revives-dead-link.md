@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/retained_segment_route_revives_dead_link.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/retained_segment_route_revives_dead_link.py` shows it.
 
 Only an advertisement sets a link up at once. A withdrawal can only set it down.

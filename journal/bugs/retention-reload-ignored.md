@@ -24,4 +24,4 @@ So that check now keeps the retention under which it was made.
 
 The other reloadable keys were traced to each use. None is copied at the start. After a lower `address_timeout` or `segment_hold_down`, one timer that is already running still ends at its old time.
 
-Tests: `test/bugs/durability/retention-reload-ignored.py`, `TestLoweredRetentionAppliesWithoutALossOfHistory`. No cost.
+Tests: `test/bugs/recovery/retention-reload-ignored.py`, `TestLoweredRetentionAppliesWithoutALossOfHistory`. No cost.

@@ -14,4 +14,4 @@
 
 An explicit list that loses a reflector is filled up to its earlier length, first from the default choice. A list that becomes empty means the default choice, as before. It costs nothing.
 
-Found by an independent tester (a model). `test/bugs/leads/retire_gives_no_replacement_reflector.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/retire_gives_no_replacement_reflector.py` shows it.

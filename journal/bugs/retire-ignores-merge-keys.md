@@ -14,4 +14,4 @@
 
 See [retire-reads-rack-id-as-octal](retire-reads-rack-id-as-octal.md).
 
-Found by an independent tester (a model). `test/bugs/leads/retire_ignores_merge_keys.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/retire_ignores_merge_keys.py` shows it.

@@ -14,4 +14,4 @@
 
 `retire` also withdraws the bindings of the rack whose MAC has no live address. One whose VM has moved stays, since a migration does not change a binding's rack. `forget` withdraws the MAC's bindings if no switch of its rack is heard. It costs nothing.
 
-Found by an independent tester (a model). `test/bugs/leads/retired_binding_stays.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/retired_binding_stays.py` shows it.

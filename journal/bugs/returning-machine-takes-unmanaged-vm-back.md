@@ -8,7 +8,7 @@
 - **Cause:** The machine's own reflector still has the old location, so `applyNotice` (internal/rack/notices.go) verifies the VM. Its record then gets a new number, above that of the later stay. By the code, the other rack's reclaim follows the start of the process, so `recordDuplicate` (internal/rack/versions.go) makes the two compete.
 - **0e3c786:** has it (1 run).
 
-Found by an independent tester (a model). `test/bugs/operator/returning_machine_takes_unmanaged_vm_back.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/returning_machine_takes_unmanaged_vm_back.py` shows it.
 
 ## Fix
 
@@ -25,4 +25,4 @@ A VM whose record the returning side lacks still gets a new number.
 
 Tests: the script, `TestRestoredUnmanagedVMKeepsItsRecord`, `TestRestoredVMDatesNoFrameBetweenProbeAndNotice`.
 
-The expected failure `test/bugs/known/restored_vm_overrides_move_in_partition.py` shows what remains.
+The expected failure `test/bugs/lifecycle/restored_vm_overrides_move_in_partition.py` shows what remains.

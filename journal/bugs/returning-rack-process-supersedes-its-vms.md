@@ -1,6 +1,6 @@
 # A rack that returns from a spare process supersedes its own configured VMs
 
-Found by an independent tester (a model). `test/bugs/guests/returning_rack_process_supersedes_its_vms.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/returning_rack_process_supersedes_its_vms.py` shows it.
 
 - **Promise:** B4, H12. `superseded` means that another rack has taken the address.
 - **Trigger:** a rack process with a managed VM in `vms` stops. A spare process with another `admin`, as on another machine, hosts the same rack for a while. Then the first process starts again.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/returning_vtep_revives_dead_link.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/returning_vtep_revives_dead_link.py` shows it.
 
 A gateway writes a VTEP's attachments from its own routes before it makes that VTEP reachable again, and also 1 s after the VTEP is gone. `gateway.TestVTEPReturnsWithOnlyTheLinksThatItAdvertises` shows it, with a complete
 and an incomplete mesh. Cost: a VTEP that returns is a next hop from its per-ES route on, not from its first route.

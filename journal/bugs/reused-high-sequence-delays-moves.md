@@ -1,6 +1,6 @@
 # An unmanaged VM that inherits a sequence above fabric time moves late
 
-Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_delays_moves.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/reused_high_sequence_delays_moves.py` shows it.
 
 - **Promise:** B3, C13, C17. H5 permits the sequence.
 - **Trigger:** no fault. A managed VM with the sequence 2^62 is deleted, and an unmanaged VM takes its MAC before the collection. That VM moves between two racks once a second.

@@ -1,6 +1,6 @@
 # An inherited sequence above fabric time lets an older location win after a partition
 
-Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_misorders_moves.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/reused_high_sequence_misorders_moves.py` shows it.
 
 - **Promise:** B3, C14. H5 permits the sequence.
 - **Trigger:** an unmanaged VM takes the MAC of a deleted managed VM with the sequence 2^62. During a partition it moves twice within one site, and then to the other, 1 s apart.

@@ -1,6 +1,6 @@
 # Frames for a moved VM are not redirected under an inherited high sequence
 
-Found by an independent tester (a model). `test/bugs/operator/reused_high_sequence_stops_redirection.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/reused_high_sequence_stops_redirection.py` shows it.
 
 - **Promise:** B5; docs/protocol.md: an egress redirects a frame if its record is newer.
 - **Trigger:** an unmanaged guest has the MAC of a deleted VM with the sequence 2^62. It moves while the sender's switch has no reflector.

@@ -12,7 +12,7 @@ Found by an independent tester (a model).
   Without a binding, `listIPs` (internal/interop/gateway/export.go) exports `Address.IP` of both records.
 - **0e3c786:** fails too.
 
-Tests: `test/bugs/connectors/reused_ip_is_exported_with_deleted_mac.py`.
+Tests: `test/bugs/gateway/reused_ip_is_exported_with_deleted_mac.py`.
 
 ## Fix
 

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/reused_vtep_rack_gets_no_broadcasts.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/reused_vtep_rack_gets_no_broadcasts.py` shows it.
 
 Reflectors remove the links of an unconfigured VTEP that nobody hears ([with the renumbering](renumbered-vtep-duplicates-broadcasts.md)). They also remove the third-party links of a rack that one of our own reachable switches is attached to,
 which needs no complete mesh. Switches take removed links out of a rack, so the tests of its first member are right again. The script shows it.

@@ -1,6 +1,6 @@
 # A rolling restart of two gateways stops all traffic with third parties
 
-Found by an independent tester (a model). `test/bugs/connectors/rolling_restart_disconnects_speaker.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/rolling_restart_disconnects_speaker.py` shows it.
 
 - **Promise:** O13 and `restart --help` ("Each batch must be as healthy as before when the next starts"), with the redundancy of X14. docs/operations.md says that a drain does not tell speakers, but not that a restart ends both of their sessions.
 - **Trigger:** no fault. FRR has the documented configuration, with `timers connect 1` and a session to each of two gateways. The operator runs `evpn restart reflector-1 reflector-2`, as `--all` does.

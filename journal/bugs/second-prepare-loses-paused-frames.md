@@ -25,4 +25,4 @@ Sending the rack's copy again would have made it visit both switches twice.
 
 Cost: those frames also use the ingress's 4,096 copies. No message has changed.
 
-Tests: `test/bugs/history/second-prepare-loses-paused-frames.py`.
+Tests: `test/bugs/lifecycle/second-prepare-loses-paused-frames.py`.

@@ -1,6 +1,6 @@
 # After two restarts in one partition, a pending VM overrides a higher sequence
 
-The remainder of [a find](restored-pending-vm-overrides-higher-sequence.md) of an independent tester (a model). `test/bugs/known/second_restart_overrides_higher_sequence.py` shows it. It needs a managed VM without a device.
+The remainder of [a find](restored-pending-vm-overrides-higher-sequence.md) of an independent tester (a model). `test/bugs/lifecycle/second_restart_overrides_higher_sequence.py` shows it. It needs a managed VM without a device.
 
 **Cause:** the rack saves the revision that a switch's request has raised, and the next start takes it for the time of the stay.
 

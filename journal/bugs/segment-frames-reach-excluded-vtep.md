@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/segment_frames_reach_excluded_vtep.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/segment_frames_reach_excluded_vtep.py` shows it.
 
 Validation refuses an Ethernet segment whose VTEPs may use different shared tenant segments. An attachment has no tenant segment, so a filter in the data plane would have needed a second lookup per
 frame, and all-active switches with different VLANs are a misconfiguration in any case. `config.TestVTEPsOfOneEthernetSegmentNeedEqualSegments` shows it.

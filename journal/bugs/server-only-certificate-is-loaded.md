@@ -20,4 +20,4 @@
 
 The certificate is verified once per usage, and with the intermediate certificates of its file, which were refused before (`TestCertificateOfIntermediateAuthorityIsLoaded`). The start and `config validate` share the check. It costs nothing.
 
-Found by an independent tester (a model). `test/bugs/guards/server_only_certificate_is_loaded.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/server_only_certificate_is_loaded.py` shows it.

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/session_reset_withdraws_hosts.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/session_reset_withdraws_hosts.py` shows it.
 
 `rib.PathChange.ReceivedAt` is zero if the sweep caused the change. Such a change only schedules a correction, which needs the speaker's complete table. The same holds for per-ES routes. A withdrawal
 by one VTEP of an Ethernet segment also proves nothing while another VTEP is still repeating its table. `gateway.TestGatewayWithFaultySessionsUndoesNothing` (step `reset`) shows it; see [the rule](silent-session-reverts-moves.md).

@@ -12,7 +12,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/shared_mac_stays_on_standby_port.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/shared_mac_stays_on_standby_port.py` shows it.
 
 While no guest has sent from a further MAC, every active port that lists it gets its probes and its unicast frames (`listCandidatePorts`). The first to answer takes it.
 A guest that arrives with a MAC which another port has, unused or superseded, makes the rack announce it again.

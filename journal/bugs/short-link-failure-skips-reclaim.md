@@ -20,6 +20,6 @@
 
 A switch that cannot probe a departed address says so in its BFD discriminator, and the rack then announces every VM, however short it has measured the outage. [rack-notices](../rack-notices.md) has the design and its cost.
 
-Tests: `test/bugs/durability/short-link-failure-skips-reclaim.py`, `TestLifecycleModel`.
+Tests: `test/bugs/lifecycle/short-link-failure-skips-reclaim.py`, `TestLifecycleModel`.
 
 Found by an independent tester (a model).

@@ -14,6 +14,6 @@
 
 A switch that cannot probe a departed address says so in its BFD discriminator, and the rack then announces every VM, however short it has measured the outage. [rack-notices](../rack-notices.md) has the design and its cost.
 
-Tests: `test/bugs/guests/short_outage_keeps_moved_mac_local.py`, `TestLifecycleModel`.
+Tests: `test/bugs/lifecycle/short_outage_keeps_moved_mac_local.py`, `TestLifecycleModel`.
 
 Found by an independent tester (a model).

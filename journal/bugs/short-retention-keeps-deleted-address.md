@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Expected:** it drops the address within 5 s. **Got:** 1 to 4 of 8 switches have it after 15 s. Under `test/blackbox` with such a switch, two had it until the end of the run, 38 s after the heal.
 
-**Runs:** `test/bugs/known/short_retention_keeps_deleted_address.py` fails 4 of 4, and 1 of 1 at the parent of 6e0661d. `--control` passes.
+**Runs:** `test/bugs/recovery/short_retention_keeps_deleted_address.py` fails 4 of 4, and 1 of 1 at the parent of 6e0661d. `--control` passes.
 About one reconnection in three fails, so a run can pass by chance.
 
 **Cause, from the code:** `staging.verifiedAt` is set only by an answer. The floor can pass it during the 1.5 s of `sweepDelay`.

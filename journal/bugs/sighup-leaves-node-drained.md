@@ -19,4 +19,4 @@ Cost: a new key in the request and in the drain file, which 0e3c786 ignores. A n
 
 `interrupted_commands.py` sends SIGINT and SIGKILL to `drain`, `restart`, `config apply` and `retire` at random times, and kills nodes under them.
 
-Found by an independent tester (a model). `test/bugs/leads/sighup_leaves_node_drained.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/sighup_leaves_node_drained.py` shows it.

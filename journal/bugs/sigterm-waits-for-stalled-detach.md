@@ -1,6 +1,6 @@
 # After a detach on a stalled block device, a rack process does not exit at SIGTERM
 
-Found by an independent tester (a model). `test/bugs/guests/sigterm_waits_for_stalled_detach.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/sigterm_waits_for_stalled_detach.py` shows it.
 
 - **Promise:** H12.
 - **Trigger:** The block device of `ADMIN_SOCKET.vms` stalls. A managed VM without a device is detached. The process gets SIGTERM 2 s later.

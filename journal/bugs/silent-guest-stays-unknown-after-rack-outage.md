@@ -11,4 +11,4 @@ Found by a developer (a model) while reproducing another report.
 The rack completes the probe, as for [a restored IP](restored-ipv4-guest-ages-out.md), and saves that IP in `guest_ips` of the VM's file. Cost: one write per change of that IP, at most once a second.
 A guest without any IPv4 address is still learned again only at its next frame.
 
-Tests: `test/bugs/guests/silent_guest_stays_unknown_after_rack_outage.py`, `TestProbeWithoutIPUsesGuestIPAlsoAfterRestart`.
+Tests: `test/bugs/lifecycle/silent_guest_stays_unknown_after_rack_outage.py`, `TestProbeWithoutIPUsesGuestIPAlsoAfterRestart`.

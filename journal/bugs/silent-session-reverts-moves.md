@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/silent_session_reverts_moves.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/silent_session_reverts_moves.py` shows it.
 
 The rule: a gateway contradicts another node's record only with knowledge that is newer than that record (`gateway/evidence.go`).
 

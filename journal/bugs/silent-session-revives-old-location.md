@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/silent_session_revives_old_location.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/silent_session_revives_old_location.py` shows it.
 
 An outranked path is [doubted](withdrawal-deletes-host-with-remaining-route.md), also after this gateway's own write, and needs a message from its speaker at least 1 s later.

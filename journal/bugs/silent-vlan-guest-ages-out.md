@@ -18,4 +18,4 @@ The rack records each IP with up to two VLAN tags (`internal/rack/targets.go`), 
 
 Tests: the script, `TestGuestWithoutUntaggedARPIsProbed`. No test has a kernel's VLAN device.
 
-The script is `test/bugs/guests/silent_vlan_guest_ages_out.py`.
+The script is `test/bugs/lifecycle/silent_vlan_guest_ages_out.py`.

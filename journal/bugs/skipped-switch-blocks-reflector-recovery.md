@@ -12,6 +12,6 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/skipped_switch_blocks_reflector_recovery.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/skipped_switch_blocks_reflector_recovery.py` shows it.
 
 The wait for a refused switch had no bound: see [refused-switch-blocks-recovery](refused-switch-blocks-recovery.md).

@@ -8,6 +8,6 @@
 - **Cause:** `markChanged` (internal/daemon/vmfiles.go) starts one goroutine per VM, and each now blocks in the `fsync` of `copyPath` (internal/daemon/vmcopies.go), without a concurrency limit.
 - **0e3c786 and 012c370:** 012c370 passes (1 run). 0e3c786 was not run.
 
-Found by an independent tester (a model). `test/bugs/operator/slow_fsync_takes_thread_per_vm.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/slow_fsync_takes_thread_per_vm.py` shows it.
 
 **Fix:** at most 32 copies are written at once. Test: the script.

@@ -21,4 +21,4 @@
 Found by an independent tester (a model). The source saves the departure with the VM, and restores it. After a cancellation, the rack also sends the switches no frame that it has delivered itself,
 until they have forgotten the migration. A restart within those 6.5 s forgets the cancellation.
 
-Tests: `test/bugs/forwarding/source-restart-duplicates-unicast.py`, `TestDeliveredFrameIsNotSentToTargetOfCanceledMigration`.
+Tests: `test/bugs/lifecycle/source-restart-duplicates-unicast.py`, `TestDeliveredFrameIsNotSentToTargetOfCanceledMigration`.

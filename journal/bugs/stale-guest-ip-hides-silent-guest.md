@@ -16,4 +16,4 @@ The rack keeps the guest's first IP and its latest three, and asks for each.
 
 Cost: up to four ARP requests to the guest for a probe without an IP.
 
-Tests: `TestProbeWithoutIPUsesFirstAndLatestGuestIPs`, `test/bugs/guests/stale_guest_ip_hides_silent_guest.py`.
+Tests: `TestProbeWithoutIPUsesFirstAndLatestGuestIPs`, `test/bugs/lifecycle/stale_guest_ip_hides_silent_guest.py`.

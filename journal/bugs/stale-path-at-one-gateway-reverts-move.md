@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/stale_path_at_one_gateway_reverts_move.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/stale_path_at_one_gateway_reverts_move.py` shows it.
 
 Every connected speaker now has a [marker](lost-second-speaker-withdraws-hosts.md). LLGR_STALE counts only if no reflector has a session with a speaker of that VTEP.

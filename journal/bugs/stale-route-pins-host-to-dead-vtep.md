@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/stale_route_pins_host_to_dead_vtep.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/stale_route_pins_host_to_dead_vtep.py` shows it.
 
 `comparePaths` ranks LLGR_STALE last, and a live path replaces a record that only stale paths support. If another gateway then restores the record, this one does not try again ([the rule](silent-session-reverts-moves.md)).
 `gateway.TestLivePathReplacesLongLivedStalePath` shows it. A stale per-ES route stays a next hop until its time ends, as docs/third-party-switches.md says of graceful restart.

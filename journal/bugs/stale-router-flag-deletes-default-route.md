@@ -12,7 +12,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/stale_router_flag_deletes_default_route.py` shows it.
+Found by an independent tester (a model). `test/bugs/forwarding/stale_router_flag_deletes_default_route.py` shows it.
 
 A router advertisement from a source whose binding lacks the flag starts a confirmation. The reply to a verification is now compared with the binding, so a guest that disables
 forwarding, or makes the address anycast, is corrected by the first request. Each switch announces a changed flag to its racks.

@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/stale_sticky_route_refuses_vm.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/stale_sticky_route_refuses_vm.py` shows it.
 
 A host's expired path is imported without the sticky flag, so a live VM can take the MAC.

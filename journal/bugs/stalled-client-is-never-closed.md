@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/stalled_client_is_never_closed.py` shows it.
+Found by an independent tester (a model). `test/bugs/gateway/stalled_client_is_never_closed.py` shows it.
 
 Progress is output that has left the backlog, not output that was queued. `rib.TestQueuedChangesAreNoProgress` shows it. Its first version passed without the fix, because the harness
 reports a full window for any paused client.

@@ -1,6 +1,6 @@
 # A migration to a rack with a stalled disk leaves the guest in no rack
 
-Found by an independent tester (a model). `test/bugs/guests/stalled_destination_disconnects_guest.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/stalled_destination_disconnects_guest.py` shows it.
 
 - **Promise:** H6, B3.
 - **Trigger:** `evpn vm migrate` moves a veth guest to a rack whose configuration disk is frozen. That rack's `ADMIN_SOCKET.vms` is on a working disk, and its `vms` has one other VM.

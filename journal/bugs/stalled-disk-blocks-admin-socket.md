@@ -1,6 +1,6 @@
 # On a stalled disk, polls of the VM list block the admin socket
 
-Found by an independent tester (a model). `test/bugs/guests/stalled_disk_blocks_admin_socket.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/stalled_disk_blocks_admin_socket.py` shows it.
 
 - **Promise:** docs/hosts.md (Restarts): only "the calls for that VM wait". docs/api.md: `/healthz` answers while the event loop runs.
 - **Trigger:** The disk of `ADMIN_SOCKET.vms` is frozen, and a guest uses a new IP. An agent calls `/v1/vm/list` 600 times, one at a time, and closes each connection at its timeout.

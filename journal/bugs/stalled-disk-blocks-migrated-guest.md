@@ -15,4 +15,4 @@ Activating before the save, as 0e3c786 did, was rejected: a [crash](crash-forget
 Cost: after a crash during the stall the port is `inactive` until the guest's next frame. `vm wait` and `vm list` still wait for the file, so neither has reported `durable` by then.
 The periodic device check also waits for that VM's lock, which delays the check of other VMs.
 
-Tests: `TestRARPActivatesPortWhileSaveIsBlocked`, `test/bugs/guests/stalled_disk_blocks_migrated_guest.py`.
+Tests: `TestRARPActivatesPortWhileSaveIsBlocked`, `test/bugs/lifecycle/stalled_disk_blocks_migrated_guest.py`.

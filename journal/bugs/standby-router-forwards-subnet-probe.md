@@ -3,7 +3,7 @@
 Found by an independent tester (a model).
 
 - **Promise:** H14.
-- **Script:** `test/bugs/guests/standby_router_forwards_subnet_probe.py`.
+- **Script:** `test/bugs/forwarding/standby_router_forwards_subnet_probe.py`.
 - **Trigger:** No fault. A service IP on a further MAC fails over between two guests with IP forwarding, which both keep the macvlan. A third guest has the other host address of the /30.
 - **Got:** After each failover the third guest gets 3 ICMP errors for datagrams that it has not sent, in 3 of 3 runs. Both routers get a neighbor entry for it.
 - **Cause:** `needsSubnetProbe` (`internal/rack/probes.go`) exempts only the virtual MACs of VRRP. The standby routes the datagram to the new owner, whose error has its port's own MAC, so `isSubnetProbeError` does not drop it.

@@ -1,6 +1,6 @@
 # After two restarts of a distant reflector, an unmanaged move takes over 1 s
 
-Found by an independent tester (a model). `test/bugs/history/start-lag-accumulates-and-delays-moves.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/start-lag-accumulates-and-delays-moves.py` shows it.
 
 - **Promise:** B3, C13.
 - **Trigger:** reflector 2 has failed. Reflector 1, 280 ms of round trip from the switches, restarts twice.

@@ -9,4 +9,4 @@
 - **Fix:** an entry with the rack's own MAC stands for no VM, and neither count has it. No switch ages it after the last link is removed, so the reflectors then withdraw it (`withdrawStaticSegments`).
 - **Cost:** the entry stays while a reflector is absent, or while all are of 0e3c786. The check of `config apply -i` lists a rack's addresses instead of one. The reflector's own `addresses_per_rack` still counts the entries.
 
-Tests: `test/bugs/guests/static_segment_blocks_removal_of_empty_rack.py`, `test/bugs/operator/static_segment_blocks_apply.py`, `TestStaticSegmentsCountAsNoAddressOfTheirRack`, `TestStaticSegmentDoesNotBlockRemovalOfRack`, `TestStaticSegmentIsWithdrawnWithLastLinkOfItsRack`.
+Tests: `test/bugs/operator/static_segment_blocks_removal_of_empty_rack.py`, `test/bugs/operator/static_segment_blocks_apply.py`, `TestStaticSegmentsCountAsNoAddressOfTheirRack`, `TestStaticSegmentDoesNotBlockRemovalOfRack`, `TestStaticSegmentIsWithdrawnWithLastLinkOfItsRack`.

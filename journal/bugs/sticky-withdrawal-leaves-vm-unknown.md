@@ -20,6 +20,6 @@
 
 A switch goes on until the rack has answered its notice. The VM is then `pending`, and announced every second until the sticky address is gone ([rack-notices](../rack-notices.md)).
 
-Test: `test/bugs/connectors/sticky_withdrawal_leaves_vm_unknown.py`.
+Test: `test/bugs/lifecycle/sticky_withdrawal_leaves_vm_unknown.py`.
 
 Found by an independent tester (a model).

@@ -1,6 +1,6 @@
 # A gateway exports the IP of a resumed guest late
 
-Found by an independent tester (a model). `test/bugs/connectors/stopped_guest_loses_exported_ip.py` shows it. 0e3c786 does not have it.
+Found by an independent tester (a model). `test/bugs/gateway/stopped_guest_loses_exported_ip.py` shows it. 0e3c786 does not have it.
 
 **Trigger:** a guest is stopped for 10 s while a host behind FRR sends to it.
 

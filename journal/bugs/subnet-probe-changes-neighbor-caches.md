@@ -1,6 +1,6 @@
 # A subnet probe directs a service IP's traffic to its former owner
 
-Found by an independent tester (a model). `test/bugs/guests/subnet_probe_changes_neighbor_caches.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/subnet_probe_changes_neighbor_caches.py` shows it.
 
 - **Promise:** H14, H17.
 - **Trigger:** a macvlan fails over, and back 0.5 s later. The idle standby keeps its macvlan and the IP, with `arp off`. There is no fault. A failback after 3 s passes.

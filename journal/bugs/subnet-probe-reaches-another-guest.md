@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 - **Cause:** `writeSubnetProbe` (internal/rack/probes.go) uses a source IP that another guest may own, and the rack forwards the responses.
 - **0e3c786:** Not affected, nor is 012c370. There the macvlan does not follow the migration.
 
-Tests: `test/bugs/guests/subnet_probe_reaches_another_guest.py`.
+Tests: `test/bugs/forwarding/subnet_probe_reaches_another_guest.py`.
 
 **Fixed in part:** the rack drops those ICMP errors. The script stays an expected failure for the neighbor entry, which is correct.
 An ARP probe from 0.0.0.0 would create none, but a guest that is testing that address takes it for a conflict. Without any probe the macvlan stays unreachable, which is worse.

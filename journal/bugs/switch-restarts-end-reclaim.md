@@ -22,6 +22,6 @@ The notice does not wait for the backoff, so the rack announces the VM itself un
 
 Cost: the losing VM of a duplicate is `pending`, and its rack is not settled.
 
-Test: `test/bugs/durability/switch-restarts-end-reclaim.py`.
+Test: `test/bugs/lifecycle/switch-restarts-end-reclaim.py`.
 
 Found by an independent tester (a model).

@@ -18,7 +18,7 @@
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/tcp-blocked-switch-blocks-recovery.py` shows it.
+Found by an independent tester (a model). `test/bugs/recovery/tcp-blocked-switch-blocks-recovery.py` shows it.
 
 **Rule.** A wait ended only at a flush or at silence, and a peer can avoid both. [waits.md](../waits.md) lists every wait and what ends it now.
 
@@ -32,4 +32,4 @@ The plain probes cannot tell a slow path from a prompt one, so a peer that repli
 **Cost.** A source that delivers nothing for the bound is skipped although a path exists. One more probe per interval and such peer.
 A peer of 0e3c786 does not answer numbered probes, and so gets the longer bound. No format or version changes.
 
-**Tests.** The script, `test/bugs/durability/half-reachable-peers-block-recovery.py` (a reflector without TCP, and a path MTU black hole), `TestPeerThatDeliversNothingIsExcluded`, `TestLongTransferIsNotExcluded`, `TestSessionsOfAnExcludedSourceDelayNoRound`.
+**Tests.** The script, `test/bugs/recovery/half-reachable-peers-block-recovery.py` (a reflector without TCP, and a path MTU black hole), `TestPeerThatDeliversNothingIsExcluded`, `TestLongTransferIsNotExcluded`, `TestSessionsOfAnExcludedSourceDelayNoRound`.

@@ -20,4 +20,4 @@
 
 Every PEM block must be whole, and every certificate valid, for nodes and for users. `TestEveryTruncationOfSecondAuthorityIsRefused` tries each length. A file that is cut exactly between two blocks is a valid file. It costs nothing.
 
-Found by an independent tester (a model). `test/bugs/guards/truncated_authority_file_is_loaded.py` shows it.
+Found by an independent tester (a model). `test/bugs/operator/truncated_authority_file_is_loaded.py` shows it.

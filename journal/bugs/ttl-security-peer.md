@@ -6,4 +6,4 @@
 - **Cause:** streams had the kernel's default TTL of 64, and RFC 5082 expects 255.
 - **Fix:** every stream socket has `IP_TTL` 255. The listener passes it to its SYN-ACK and to accepted connections.
 
-Test: `test/bugs/connectors/ttl_security_peer.py`.
+Test: `test/bugs/gateway/ttl_security_peer.py`.

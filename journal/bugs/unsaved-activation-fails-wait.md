@@ -1,6 +1,6 @@
 # After an activation on a read-only disk, `vm wait` fails for a durable VM
 
-Found by an independent tester (a model). `test/bugs/guests/unsaved_activation_fails_wait.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/unsaved_activation_fails_wait.py` shows it.
 
 - **Promise:** H10, and docs/hosts.md (Restarts): a call fails and changes nothing if the directory is not writable.
 - **Trigger:** `vm activate` of an active managed VM without a device, while the VM files are read-only.

@@ -1,6 +1,6 @@
 # A port that was attached during a link outage overrides a later stay after a restart
 
-Found by an independent tester (a model). `test/bugs/known/unsaved_delayed_claim_overrides_later_stay.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/unsaved_delayed_claim_overrides_later_stay.py` shows it.
 
 - **Promise:** B3, C14, H12.
 - **Trigger:** a managed guest moves to rack 1 while that has no link, and becomes durable. Rack 1 crashes. During a partition the port in rack 2 is activated, and rack 1 restarts.

@@ -1,6 +1,6 @@
 # The detach of a restored VM withdraws a later stay if its address was once forgotten
 
-Found by an independent tester (a model). `test/bugs/known/unsaved_refresh_withdraws_later_stay.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/unsaved_refresh_withdraws_later_stay.py` shows it.
 
 - **Promise:** B4, C16.
 - **Trigger:** `forget` raises the revision of a VM without a device in rack 1. Rack 1 crashes. During a partition the VM's port in rack 2 is activated. Rack 1 restarts, and its stale VM is detached.

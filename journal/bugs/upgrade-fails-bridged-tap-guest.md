@@ -11,4 +11,4 @@ A bridge's forwarding table is no evidence, because it forgets an idle guest.
 
 **Cost:** at this one restart, a device that was created again, attached to another VM and detached, passes for the device of a VM that had failed on its name. 0e3c786 checks nothing there.
 
-Found by an independent tester (a model). `test/bugs/operator/upgrade_fails_bridged_tap_guest.py` and `TestUplinkIsRecoveredOnlyIfItHasBeenOpen` show it.
+Found by an independent tester (a model). `test/bugs/upgrade/upgrade_fails_bridged_tap_guest.py` and `TestUplinkIsRecoveredOnlyIfItHasBeenOpen` show it.

@@ -1,6 +1,6 @@
 # A high sequence from a rack process of 0e3c786 still misorders moves
 
-Found by an independent tester (a model). `test/bugs/operator/upgraded_high_sequence_misorders_moves.py` shows it.
+Found by an independent tester (a model). `test/bugs/upgrade/upgraded_high_sequence_misorders_moves.py` shows it.
 
 - **Promise:** B3, C14.
 - **Trigger:** that of [the earlier bug](reused-high-sequence-misorders-moves.md), but a rack process of 0e3c786 has attached and deleted the VM with the sequence 2^62. Every node is upgraded before the unmanaged VM starts.

@@ -14,6 +14,6 @@
 
 The switch tells the rack of the withdrawal until it answers, and the VM is `pending` until it is accepted again ([rack-notices](../rack-notices.md)).
 
-Tests: `test/bugs/guests/wait_reports_expired_address_durable.py`, `TestLifecycleModel`.
+Tests: `test/bugs/lifecycle/wait_reports_expired_address_durable.py`, `TestLifecycleModel`.
 
 Found by an independent tester (a model).

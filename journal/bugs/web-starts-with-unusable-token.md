@@ -8,4 +8,4 @@
 
 **Fix:** `ReadToken` refuses a byte order mark and zero bytes (`TestTokenWithByteOrderMarkOrInUTF16IsRefused`). A node certificate with a byte order mark got a misleading error, and now loads (`TestCertificateWithByteOrderMarkIsLoaded`).
 
-Test: `test/bugs/connectors/web_starts_with_unusable_token.py`.
+Test: `test/bugs/operator/web_starts_with_unusable_token.py`.

@@ -8,4 +8,4 @@
 - **Fix:** a speaker with `filters` gets such a withdrawal only if its filter accepts the route's current targets or a former one (`mayDisclose`). A route keeps only those former targets that a connected speaker's filter had at the change.
 - **Cost:** a map entry per such route, and a pass over the peers when a route loses a target or changes its source.
 
-Tests: `test/bugs/connectors/withdrawal_bypasses_filter.py`, `TestWithdrawalReachesOnlyFiltersThatAcceptedTheRoute`.
+Tests: `test/bugs/gateway/withdrawal_bypasses_filter.py`, `TestWithdrawalReachesOnlyFiltersThatAcceptedTheRoute`.

@@ -10,6 +10,6 @@
 
 ## Fix
 
-Found by an independent tester (a model) that tried to break those fixes. `test/bugs/connectors/withdrawal_deletes_host_with_remaining_route.py` shows it.
+Found by an independent tester (a model) that tried to break those fixes. `test/bugs/gateway/withdrawal_deletes_host_with_remaining_route.py` shows it.
 
 Doubt belongs to a path, not to its address. A path is doubted when a record outranks it by MAC Mobility, or another node moves the record away from its rack. Losing a tie that this gateway can explain is no doubt, and that is now decided when the record arrives.

@@ -1,6 +1,6 @@
 # After a failover of its further MAC, a guest's ARP from its own IP is dropped
 
-Found by an independent tester (a model). `test/bugs/guests/yielded_mac_blocks_arp_of_own_ip.py` shows it.
+Found by an independent tester (a model). `test/bugs/lifecycle/yielded_mac_blocks_arp_of_own_ip.py` shows it.
 
 - **Promise:** H1.
 - **Trigger:** A guest with the default sysctls starts a macvlan, which answers an ARP request for the IP of `eth0`, 192.168.0.2. The macvlan fails over after 1.3 s. The guest then resolves 192.168.0.1. There is no fault.

@@ -9,7 +9,7 @@ Elsewhere: 9 of 120 single-bit changes in logs gave PASS.
 
 ## Fix
 
-Found by an independent tester (a model). `test/bugs/newcomer/zeroed_history_passes.py` shows it.
+Found by an independent tester (a model). `test/bugs/lab/zeroed_history_passes.py` shows it.
 
 A saved `run.json` has the SHA-256 of each log, of the scenario and of itself, and `lab check` verifies them first. That also catches flipped bits, and added or missing logs.
 `history.TestChangedHistoryFailsItsChecksums` shows it. Cost: `--history` and `lab check` read the logs once more. A history of 0e3c786 has no checksums, and is checked as before.

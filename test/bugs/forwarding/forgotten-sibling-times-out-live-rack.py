@@ -6,7 +6,9 @@ The link of switch-1 to rack 1 is down, and switch-2 has no reflector. Then both
 """
 import time
 
-from dataplane import BROADCAST_MAC, VNI, repeat_at_interval, run_scenario
+from harness.dataplane import BROADCAST_MAC, run_scenario
+from harness.system import repeat_at_interval
+from harness.testbed import VNI
 
 REFLECTORS, ADDRESS_TIMEOUT, FRAME_COUNT = ["reflector-1", "reflector-2"], 3, 20
 

@@ -6,7 +6,7 @@ With --control the interval is the default.
 """
 import time
 
-from dataplane import list_switch_names, run_scenario
+from harness.dataplane import list_switch_names, run_scenario
 
 FRAME_COUNT, FRAME_INTERVAL, FLOW = 6, 4, 1
 

@@ -6,7 +6,8 @@ switches 3 and 4 to switches 1 and 2, and with them the echo replies. With --con
 """
 import time
 
-from dataplane import BROADCAST_MAC, list_switch_names, repeat_at_interval, run_scenario
+from harness.dataplane import BROADCAST_MAC, list_switch_names, run_scenario
+from harness.system import repeat_at_interval
 
 FRAME_COUNT, FRAME_INTERVAL = 6, 3
 FLOWS = {"unicast": 1, "broadcast": 2}

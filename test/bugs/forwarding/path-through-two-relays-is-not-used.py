@@ -5,7 +5,8 @@ Each rack N is on switch N. The underlay keeps only the tunnels 1-3, 3-4 and 4-2
 """
 import time
 
-from dataplane import list_switch_names, repeat_at_interval, run_scenario
+from harness.dataplane import list_switch_names, run_scenario
+from harness.system import repeat_at_interval
 
 FRAME_COUNT, WARM_UP_FLOW, FLOW = 20, 1, 2
 

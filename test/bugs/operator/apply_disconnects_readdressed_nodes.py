@@ -5,8 +5,9 @@
 """
 import time
 
-from deployment import require_condition, run_scenario, wait_until
-from tap_guests import Guest
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
+from harness.tap_guests import Guest
 
 
 def apply_new_port(deployment, entries):

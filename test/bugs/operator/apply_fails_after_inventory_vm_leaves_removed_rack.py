@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """O18, O20: 'config apply -i' removes an emptied rack, after the inventory has followed the migration of its VM."""
-from deployment import VNI, format_ip, format_mac, require_condition, run_scenario
+from harness.deployment import format_ip, require_condition, run_scenario
+from harness.fabric import format_mac
+from harness.testbed import VNI
 
 
 def check_product(deployment, is_control):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """O18: 'config apply -i' moves a rack to another rack process as soon as its last VM is detached."""
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def check_product(deployment, is_control):

@@ -3,8 +3,10 @@
 
 --control keeps the rack process in the inventory, with another rack.
 """
-from deployment import VNI, require_condition, run_scenario, wait_until
-from tap_guests import Guest
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
+from harness.tap_guests import Guest
+from harness.testbed import VNI
 
 
 def check_product(deployment, is_control):

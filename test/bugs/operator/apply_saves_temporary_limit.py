@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """O17: a limit that 'config apply FILE' has set ends at the next start. --control applies no inventory before that."""
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

@@ -3,8 +3,9 @@
 import subprocess
 import time
 
-from deployment import require_condition, run_scenario, wait_until
-from tap_guests import Guest
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
+from harness.tap_guests import Guest
 
 
 def check_product(deployment, is_control):

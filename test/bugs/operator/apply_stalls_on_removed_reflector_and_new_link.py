@@ -3,7 +3,7 @@
 
 --control makes the two edits one after the other.
 """
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 APPLY_COMMAND = "config apply -i inventory.yaml --settle-timeout 8s"
 

@@ -3,7 +3,7 @@
 import re
 import time
 
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def count_backup_addresses(deployment, name):

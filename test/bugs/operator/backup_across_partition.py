@@ -2,7 +2,7 @@
 """O3: 'backup' keeps the earlier file while a rack is cut off with a reflector. A dead reflector and switch alone do not stop it."""
 import time
 
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

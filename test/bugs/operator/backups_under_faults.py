@@ -10,7 +10,8 @@ import shutil
 import threading
 import time
 
-from deployment import VNI, require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
+from harness.testbed import VNI
 
 BACKUP_COUNT, RACKS, SEED = 100, (1, 2, 3), 1
 

@@ -6,8 +6,8 @@ import subprocess
 import threading
 import time
 
-from deployment import require_condition, run_scenario
-from tap_guests import Guest
+from harness.deployment import require_condition, run_scenario
+from harness.tap_guests import Guest
 
 FRAME_COUNT, PAYLOAD_SIZE = 600, 1200
 

@@ -7,8 +7,9 @@ import re
 import signal
 import time
 
-from deployment import require_condition, run_scenario, wait_until
-from tap_guests import Guest
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
+from harness.tap_guests import Guest
 
 SWITCH_NAMES = "leaf-1", "leaf-2"
 

@@ -2,7 +2,7 @@
 """O6, O9: an address that 'retire' or 'forget' has withdrawn stays so if the reflector crashes as the command returns."""
 import time
 
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def check_product(deployment, is_control):

@@ -3,7 +3,7 @@
 
 --control sets no limit, and expects 0.
 """
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

@@ -5,8 +5,8 @@ It passes if that guest wins a reclaim within --settle-timeout. --control freeze
 """
 import time
 
-from deployment import require_condition, run_scenario
-from tap_guests import Flow, InterfaceGuest
+from harness.deployment import require_condition, run_scenario
+from harness.tap_guests import Flow, InterfaceGuest
 
 
 def check_product(deployment, is_control):

@@ -2,7 +2,7 @@
 """O28: a capture can start directly after another capture of the link has ended."""
 import time
 
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

@@ -4,7 +4,7 @@ import contextlib
 import time
 import urllib.request
 
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 METRIC = "evpn_address_convergence_seconds"
 

@@ -2,8 +2,8 @@
 """O14: a rack process restarts although it hosts the losing guest of a frozen duplicate. --control does not freeze the duplicate."""
 import time
 
-from deployment import require_condition, run_scenario
-from tap_guests import Flow, InterfaceGuest
+from harness.deployment import require_condition, run_scenario
+from harness.tap_guests import Flow, InterfaceGuest
 
 
 def check_product(deployment, is_control):

@@ -5,8 +5,8 @@
 """
 import time
 
-from deployment import require_condition, run_scenario
-from tap_guests import Flow, InterfaceGuest
+from harness.deployment import require_condition, run_scenario
+from harness.tap_guests import Flow, InterfaceGuest
 
 
 def check_product(deployment, is_control):

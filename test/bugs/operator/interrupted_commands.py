@@ -5,8 +5,9 @@ import random
 import signal
 import time
 
-from deployment import describe_rack_process, describe_switch, require_condition, run_scenario, wait_until
-from tap_guests import Guest
+from harness.deployment import describe_rack_process, describe_switch, require_condition, run_scenario
+from harness.system import wait_until
+from harness.tap_guests import Guest
 
 SEED = int(os.environ.get("SEED", 1))
 FAULTS = signal.SIGINT, signal.SIGKILL, "rr-1", "leaf-2"

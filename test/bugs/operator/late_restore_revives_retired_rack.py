@@ -7,7 +7,7 @@ restored on rr-1, and all but rr-3 start again. --control starts rr-3 too.
 import shutil
 import time
 
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 VM_COUNT, RETENTION_SECONDS, ADDRESS_TIMEOUT_SECONDS = 10, 3, 5
 

@@ -2,8 +2,8 @@
 """O25: 'locate IP' exits 1 while the nodes have different owners of that IP. --control has no partition."""
 import time
 
-from deployment import require_condition, run_scenario
-from tap_guests import Guest
+from harness.deployment import require_condition, run_scenario
+from harness.tap_guests import Guest
 
 VIRTUAL_IP = "192.168.0.22"
 

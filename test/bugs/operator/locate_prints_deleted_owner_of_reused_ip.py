@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """O25: in a partition, locate prints the VM that has reused an IP, and not the deleted VM that had it before."""
-from deployment import format_ip, require_condition, run_scenario
+from harness.deployment import format_ip, require_condition, run_scenario
 
 
 def check_product(deployment, is_control):

@@ -5,7 +5,7 @@
 """
 import time
 
-from deployment import format_ip, run_scenario
+from harness.deployment import format_ip, run_scenario
 
 
 def check_product(deployment, is_control):

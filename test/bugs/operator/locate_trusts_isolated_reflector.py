@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """O25, O27: while one of two reflectors is cut off from every node, locate and trace find a durable VM that all other nodes have."""
-from deployment import format_ip, require_condition, run_scenario
+from harness.deployment import format_ip, require_condition, run_scenario
 
 
 def check_product(deployment, is_control):

@@ -8,7 +8,7 @@ import json
 import time
 import urllib.request
 
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def fetch_page(path):

@@ -4,7 +4,7 @@ import re
 import signal
 import time
 
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """O13, O20: a rack process without VMs can be renamed, also if it has had some."""
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

@@ -2,7 +2,7 @@
 """O22: 'deploy render' keeps an operator's edited copy of a rendered file. --control deletes the first line of the copy."""
 import os
 
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

@@ -2,7 +2,7 @@
 """'cert --renew' fails in a directory without an authority, because no node would accept the certificates of a new one."""
 import os
 
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

@@ -2,8 +2,8 @@
 """O13: 'evpn restart' never restarts two switches of one rack at once, also if a cut-off site's reflector has restarted."""
 import time
 
-from deployment import require_condition, run_scenario
-from tap_guests import Flow, Guest
+from harness.deployment import require_condition, run_scenario
+from harness.tap_guests import Flow, Guest
 
 
 def check_product(deployment, is_control):

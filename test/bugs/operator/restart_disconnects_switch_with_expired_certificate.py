@@ -2,7 +2,7 @@
 """'restart --all' ends no session of a switch whose certificate has expired, and which could not open another."""
 import time
 
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

@@ -3,7 +3,7 @@
 import os
 import signal
 
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def check_product(deployment, is_control):

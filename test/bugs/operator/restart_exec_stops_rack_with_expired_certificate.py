@@ -2,7 +2,7 @@
 """O14: 'restart --exec' does not stop a rack process whose own certificate has expired. --control has a valid certificate."""
 import time
 
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def check_product(deployment, is_control):

@@ -2,7 +2,9 @@
 """B3: 'restart' moves the VMs that the inventory lists in other rack processes. --control moves none."""
 import time
 
-from deployment import VNI, format_ip, format_mac, run_scenario
+from harness.deployment import format_ip, run_scenario
+from harness.fabric import format_mac
+from harness.testbed import VNI
 
 
 def set_vms(deployment, racks):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """O14: a rack whose only switch has no reflector does not stop a rolling restart. --control gives that rack a second switch."""
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def check_product(deployment, is_control):

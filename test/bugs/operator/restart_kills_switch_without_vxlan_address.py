@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """O15, O21: 'evpn restart' does not stop a switch whose saved configuration cannot start."""
-from deployment import run_command, run_scenario, wait_until
+from harness.deployment import run_scenario
+from harness.system import run_command, wait_until
 
 
 def check_product(deployment, is_control):

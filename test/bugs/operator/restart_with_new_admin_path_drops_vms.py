@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """H12, O13: a rack process keeps its VMs over the 'evpn restart' that 'config apply -i' asks for after a rename."""
-from deployment import require_condition, run_scenario, wait_until
-from tap_guests import Guest
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
+from harness.tap_guests import Guest
 
 
 def check_product(deployment, is_control):

@@ -7,8 +7,8 @@ import shutil
 import signal
 import time
 
-from deployment import require_condition, run_scenario
-from release import wait_and_check_equal
+from harness.deployment import require_condition, run_scenario
+from harness.release import wait_and_check_equal
 
 VM_COUNT, RETENTION_SECONDS = 10, 3
 

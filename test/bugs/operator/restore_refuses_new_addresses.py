@@ -3,7 +3,7 @@
 import os
 import re
 
-from deployment import run_scenario
+from harness.deployment import run_scenario
 
 
 def check_product(deployment, is_control):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """O6, L17: 'retire' deletes its target from an inventory with a quoted rack ID, or with an empty first YAML document."""
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def retire_target(deployment, target):

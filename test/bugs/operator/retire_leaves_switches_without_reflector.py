@@ -3,7 +3,8 @@
 
 --control retires the reflectors first, and then the rack.
 """
-from deployment import require_condition, run_scenario, wait_until
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
 
 
 def check_product(deployment, is_control):

@@ -2,7 +2,8 @@
 """O6: 'retire' of a dead rack ends the reflectors' wait for it, as docs/operations.md advises for rack_awaited."""
 import time
 
-from deployment import require_condition, run_scenario, wait_until
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
 
 
 def check_product(deployment, is_control):

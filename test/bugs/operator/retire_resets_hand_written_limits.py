@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """O6, S14: 'retire' of one switch keeps the limits of another, which only a hand-written file can set."""
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def is_third_vm_refused(deployment):

@@ -2,7 +2,7 @@
 """O6: 'retire' ends the reflectors' wait for a dead rack, also if one of its switches has died during that wait."""
 import time
 
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 
 def check_product(deployment, is_control):

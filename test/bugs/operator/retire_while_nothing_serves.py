@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """O6: 'retire' of a dead machine ends the wait of a reflector for it, and then withdraws the addresses of its rack."""
-from deployment import require_condition, run_scenario, wait_until
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
 
 
 def check_product(deployment, is_control):

@@ -8,7 +8,7 @@ import signal
 import subprocess
 import time
 
-from deployment import require_condition, run_scenario
+from harness.deployment import require_condition, run_scenario
 
 START_COUNT, VM_COUNT = 25, 10
 

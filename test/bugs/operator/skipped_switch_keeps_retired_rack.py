@@ -5,7 +5,8 @@
 """
 import time
 
-from deployment import require_condition, run_command, run_scenario, wait_until
+from harness.deployment import require_condition, run_scenario
+from harness.system import run_command, wait_until
 
 
 def check_product(deployment, is_control):

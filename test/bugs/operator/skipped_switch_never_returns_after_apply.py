@@ -5,7 +5,8 @@ The edit moves one link of rack 3 from that switch to another. --control applies
 """
 import time
 
-from deployment import run_command, run_scenario, wait_until
+from harness.deployment import run_scenario
+from harness.system import run_command, wait_until
 
 APPLY_COMMAND = "config apply -i inventory.yaml --settle-timeout 8s"
 

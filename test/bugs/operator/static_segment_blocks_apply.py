@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """O18: 'config apply -i' removes an empty rack that has static_segments, and no entry of it stays. --control omits static_segments."""
-from deployment import VNI, require_condition, run_scenario, wait_until
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
+from harness.testbed import VNI
 
 RACK_MAC = "be:ff:ff:00:00:03"
 

@@ -5,8 +5,9 @@ import re
 import socket
 import time
 
-from deployment import CLONE_NEWNET, call_libc, require_condition, run_scenario
-from tap_guests import Guest
+from harness.deployment import require_condition, run_scenario
+from harness.system import CLONE_NEWNET, call_libc
+from harness.tap_guests import Guest
 
 DATAGRAM_COUNT = 100
 SOURCE_PORT = 7001

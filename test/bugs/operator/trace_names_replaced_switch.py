@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """O27, O8: 'trace' follows a frame to a replacement switch that has the address of a removed one, and another router ID."""
-from deployment import require_condition, run_scenario
-from tap_guests import Guest
+from harness.deployment import require_condition, run_scenario
+from harness.tap_guests import Guest
 
 
 def check_product(deployment, is_control):

@@ -8,7 +8,8 @@ import os
 import subprocess
 import time
 
-from deployment import require_condition, run_command, run_scenario, wait_until
+from harness.deployment import require_condition, run_scenario
+from harness.system import run_command, wait_until
 
 BOOT_SCRIPT = r"""
 mkdir root; mount -t tmpfs -o mode=755 tmpfs root; cd root

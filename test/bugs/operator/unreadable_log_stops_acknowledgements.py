@@ -9,8 +9,9 @@ import signal
 import subprocess
 import time
 
-from deployment import run_scenario, wait_until
-from release import get_vm_state
+from harness.deployment import run_scenario
+from harness.release import get_vm_state
+from harness.system import wait_until
 
 
 def check_product(deployment, is_control):

@@ -8,8 +8,11 @@ import shutil
 import sys
 
 FIXTURE_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
-sys.path.insert(0, os.path.join(FIXTURE_DIRECTORY, "../../bugs/guests"))
-from guest_harness import CLONE_NEWNS, VNI, Guest, call_libc, run_command, run_scenario
+sys.path.insert(0, os.path.join(FIXTURE_DIRECTORY, "../../bugs"))
+from harness.fabric import run_scenario
+from harness.guests import Guest
+from harness.system import CLONE_NEWNS, call_libc, run_command
+from harness.testbed import VNI
 
 RELEASE = os.environ["RELEASE"]
 

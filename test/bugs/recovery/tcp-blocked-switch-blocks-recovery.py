@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""C30, C31, C13: one switch without a TCP path to the reflectors does not stop the recovery of the other nodes.
+
+A packet filter drops the TCP segments of switch-5, and passes its datagrams. --control drops both.
+"""
+import signal
+import time
+
+from harness.fabric import format_ip, format_mac, run_scenario
+from harness.system import wait_until
+
+RECOVERY_TIMEOUT_SECONDS = 12
+REFLECTORS = ("reflector-1", "reflector-2")
+
+
+def check_restart(fabric, name):
+    fabric.stop_node(name, signal.SIGTERM)
+    fabric.start_node(name)
+    start = time.monotonic()
+    is_serving = wait_until(lambda: fabric.has_status(name, "serving"), RECOVERY_TIMEOUT_SECONDS, 0.05)
+    fabric.check_true(f"{name} serves after its restart", is_serving,
+                      f"serving={bool(is_serving)} after {time.monotonic() - start:.1f} s, reasons={fabric.get_status(name).get('reasons')}")
+
+
+def check_product(fabric, is_control):
+    fabric.build_configs({1: [1, 2], 2: [3, 4], 3: [4, 5]}, reflector_count=2)
+    fabric.start_nodes()
+    mac = fabric.attach_durable_vm(1, 1, managed=True)
+
+    fabric.set_drop_rules([f"ip saddr {fabric.get_ip('switch-5')}" + ("" if is_control else " tcp dport 1790")])
+    time.sleep(3)
+
+    check_restart(fabric, "reflector-1")
+    check_restart(fabric, "switch-1")
+    check_restart(fabric, "reflector-2")
+
+    # The switches of rack 2 must join the tenant segment for this move.
+    fabric.attach_vm(**{**fabric.detach_vm(1, mac, migration=True), "rack": 2})
+    fabric.attach_vm(1, mac=format_mac(2), ip=format_ip(2), managed=True)
+    wait_until(lambda: fabric.get_rack(mac, "switch-3") == 2 and fabric.get_vm_state(1, format_mac(2)) == "durable", 8)
+    fabric.check_equal("rack of the moved VM on switch-3", fabric.get_rack(mac, "switch-3"), 2)
+    fabric.check_equal("state of a new VM", fabric.get_vm_state(1, format_mac(2)), "durable")
+
+
+run_scenario(check_product)

@@ -1,1 +1,0 @@
-../connectors/thirdparty.py
