@@ -3,9 +3,9 @@
 
 reflector-2, in the site of the switches, has failed. --control omits the restart of reflector-1.
 """
-import importlib
 import time
 
+from harness.delay import delay_between_sites
 from harness.recovery import run_scenario
 from harness.system import wait_until
 
@@ -17,7 +17,7 @@ def check_product(fabric, is_control):
     fabric.configs["reflector-1"]["site"] = 1
     fabric.start_nodes()
     # The module delay numbers the nodes from 0.
-    importlib.import_module("delay").delay_between_sites([["reflector-0"], ["reflector-1", "switch-0", "switch-1"]], 0.32)
+    delay_between_sites([["reflector-0"], ["reflector-1", "switch-0", "switch-1"]], 0.32)
     time.sleep(2)
     fabric.stop_node("reflector-2")
     time.sleep(4)

@@ -3,9 +3,9 @@
 
 reflector-2 has failed, and reflector-1 is 280 ms of round trip from the switches. It restarts twice. --control omits the restarts.
 """
-import importlib
 import time
 
+from harness.delay import delay_between_sites
 from harness.recovery import run_scenario
 from harness.system import require_condition, wait_until
 
@@ -18,7 +18,7 @@ def check_product(fabric, is_control):
     fabric.attach_vm(1, mac=MAC, ip="192.168.0.201")
     fabric.wait_until_durable(1, MAC)
     # The module delay numbers the nodes from 0.
-    importlib.import_module("delay").delay_between_sites([["reflector-0"], [f"switch-{number}" for number in range(5)]], 0.28)
+    delay_between_sites([["reflector-0"], [f"switch-{number}" for number in range(5)]], 0.28)
     time.sleep(2)
     fabric.stop_node("reflector-2")
     time.sleep(4)
