@@ -1,9 +1,6 @@
 package api
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // ConfigRequest makes a node compare the file at the absolute Path with its running configuration.
 type ConfigRequest struct {
@@ -53,7 +50,7 @@ const (
 // Validate refuses an unknown or empty phase.
 func (phase InstallPhase) Validate() error {
 	if phases := []InstallPhase{PhaseCompare, PhaseAdd, PhaseDropReflectors, PhaseFinish}; !slices.Contains(phases, phase) {
-		return fmt.Errorf("phase is %q: expected one of %v", phase, phases)
+		return Errorf(CodeInvalid, "phase is %q: expected one of %v", phase, phases)
 	}
 	return nil
 }

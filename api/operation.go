@@ -10,6 +10,9 @@ import (
 // MaxRequestSize bounds the body of a request, except that of InstallConfig and BackupPath.
 const MaxRequestSize = 64 << 10
 
+// ServerName is the DNS name in the certificate of every node, so that TLS does its standard verification. The subject tells which node it is.
+const ServerName = "node.evpn.invalid"
+
 // Operation is the URL path of a call, with the types of its request and response.
 type Operation[Request, Response any] string
 

@@ -1,10 +1,6 @@
 package api
 
-import (
-	"fmt"
-
-	"bilvane.example/evpn/api/fabric"
-)
+import "bilvane.example/evpn/api/fabric"
 
 // MaxListedAddresses bounds AddressFilter.Limit.
 const MaxListedAddresses = 100_000
@@ -22,7 +18,7 @@ type AddressFilter struct {
 // Validate checks Limit.
 func (filter *AddressFilter) Validate() error {
 	if filter.Limit < 1 || filter.Limit > MaxListedAddresses {
-		return fmt.Errorf("limit is %d: expected 1 to %d", filter.Limit, MaxListedAddresses)
+		return Errorf(CodeInvalid, "limit is %d: expected 1 to %d", filter.Limit, MaxListedAddresses)
 	}
 	return nil
 }

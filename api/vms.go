@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -10,6 +11,8 @@ import (
 type VM struct {
 	Rack fabric.RackID `json:"rack"`
 	VNI  fabric.VNI    `json:"vni"`
+	// PortName is optional.
+	PortName PortName `json:"name,omitempty"`
 	// MAC defaults to the address of the TAP device.
 	MAC fabric.MAC  `json:"mac,omitempty"`
 	IP  fabric.IPv4 `json:"ip,omitempty"`
@@ -38,6 +41,9 @@ type VM struct {
 
 // GetName returns what identifies vm.
 func (vm *VM) GetName() VMName { return VMName{Rack: vm.Rack, VNI: vm.VNI, MAC: vm.MAC} }
+
+// GetRack returns the rack that a request with vm concerns.
+func (vm VM) GetRack() fabric.RackID { return vm.Rack }
 
 // SplitMACs separates the MACs that an operator has listed from the virtual MACs that the guest has only used (journal/port-policy.md).
 func (vm *VM) SplitMACs() (listed, learned []fabric.MAC) {
@@ -77,6 +83,14 @@ type VMName struct {
 // GetKey returns the address of the VM.
 func (name VMName) GetKey() fabric.Key { return fabric.Key{VNI: name.VNI, MAC: name.MAC} }
 
+// GetRack returns the rack that a request with name concerns.
+func (name VMName) GetRack() fabric.RackID { return name.Rack }
+
+// GetFilter returns the filter that selects the VM.
+func (name VMName) GetFilter() VMFilter {
+	return VMFilter{Rack: name.Rack, VNI: name.VNI, MAC: name.MAC}
+}
+
 // VMStatus is a hosted VM with its current sequence number and MACs.
 type VMStatus struct {
 	VM
@@ -91,9 +105,15 @@ type VMStatus struct {
 
 // VMFilter selects VMs. A zero field selects all.
 type VMFilter struct {
-	Rack fabric.RackID `json:"rack,omitempty"`
-	VNI  fabric.VNI    `json:"vni,omitempty"`
-	MAC  fabric.MAC    `json:"mac,omitempty"`
+	Rack     fabric.RackID `json:"rack,omitempty"`
+	VNI      fabric.VNI    `json:"vni,omitempty"`
+	MAC      fabric.MAC    `json:"mac,omitempty"`
+	PortName PortName      `json:"name,omitempty"`
+}
+
+// Matches reports whether name has the rack, the VNI and the MAC of filter.
+func (filter VMFilter) Matches(name VMName) bool {
+	return name == VMName{Rack: cmp.Or(filter.Rack, name.Rack), VNI: cmp.Or(filter.VNI, name.VNI), MAC: cmp.Or(filter.MAC, name.MAC)}
 }
 
 // WaitRequest waits until the address of a VM is durable, or it is refused or has failed.
@@ -109,6 +129,10 @@ const DefaultWaitSeconds, MaxWaitSeconds = 10, 3600
 // DetachRequest ends the hosting of a VM.
 type DetachRequest struct {
 	VMName
+	// PortName selects the VM of Rack instead of VNI and MAC. With those, all must match.
+	PortName PortName `json:"name,omitempty"`
+	// IsMissingOK makes the detach of a VM that the rack does not host succeed, with the request's keys as the response.
+	IsMissingOK bool `json:"missing_ok,omitempty"`
 	// IsMigration keeps the address from being withdrawn, and makes the response the AttachVM request
 	// for the destination, but for its rack.
 	IsMigration bool `json:"migration,omitempty"`

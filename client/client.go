@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"bilvane.example/evpn/api"
@@ -26,20 +25,6 @@ const (
 	// idleTimeout is below the minute after which a node closes an idle connection.
 	idleTimeout = 45 * time.Second
 )
-
-// ErrUnsupported means that the node's role lacks the operation, or that it exists only in a lab.
-var ErrUnsupported = errors.New("this node does not support the operation")
-
-// refusalError is the reason for which a node refused a request. It is complete without the socket and path.
-type refusalError string
-
-func (reason refusalError) Error() string { return string(reason) }
-
-// IsRefusal reports whether err holds a node's own answer.
-func IsRefusal(err error) bool {
-	_, isRefusal := errors.AsType[refusalError](err)
-	return isRefusal
-}
 
 // Client calls one node. By default it holds no connection between calls, so it needs no closing and stays
 // valid across restarts of the node. A paused node never answers: give each context a deadline.
@@ -146,26 +131,7 @@ func (client *Client) copyResponse(ctx context.Context, path string, request any
 		_, err = io.Copy(output, response.Body)
 		return err
 	}
-	switch body, err = io.ReadAll(response.Body); {
-	case err != nil:
-		return err
-	case response.StatusCode == http.StatusNotFound:
-		return ErrUnsupported
-	case response.StatusCode == http.StatusUnprocessableEntity, response.StatusCode == http.StatusForbidden:
-		return refusalError(bytes.TrimSpace(body))
-	default:
-		return errors.New(strings.TrimSpace(string(body)))
-	}
-}
-
-// AttachVM makes a rack host and announce vm, and returns it with its MAC address.
-func (client *Client) AttachVM(ctx context.Context, vm api.VM) (api.VM, error) {
-	return api.AttachVM.Call(ctx, client, vm)
-}
-
-// DetachVM removes a VM from a rack, and returns it.
-func (client *Client) DetachVM(ctx context.Context, request api.DetachRequest) (api.VM, error) {
-	return api.DetachVM.Call(ctx, client, request)
+	return readError(response)
 }
 
 // CopyBackup writes an archive of a reflector's store to output.

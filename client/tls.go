@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"bilvane.example/evpn/api"
@@ -34,4 +37,21 @@ func NewTLS(target Target, getConfig func() *tls.Config) *Client {
 		}
 		return dialer.DialContext(ctx, "tcp4", target.Address.String())
 	})
+}
+
+// LoadTLSConfig reads a user's file from 'evpn cert', and the ca.crt in its directory.
+func LoadTLSConfig(certificatePath string) (*tls.Config, error) {
+	keyPair, err := tls.LoadX509KeyPair(certificatePath, certificatePath)
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate %s: %w", certificatePath, err)
+	}
+	authorityPath, roots := filepath.Join(filepath.Dir(certificatePath), "ca.crt"), x509.NewCertPool()
+	authority, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return nil, err
+	}
+	if !roots.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", authorityPath)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{keyPair}, RootCAs: roots, ServerName: api.ServerName, MinVersion: tls.VersionTLS13}, nil
 }

@@ -59,7 +59,7 @@ func (nodes *testFabric) getRackClient(rackID fabric.RackID) *client.Client {
 
 func (nodes *testFabric) getVMStatus(name api.VMName) api.VMStatus {
 	nodes.t.Helper()
-	list, err := api.ListVMs.Call(nodes.t.Context(), nodes.getRackClient(name.Rack), api.VMFilter(name))
+	list, err := api.ListVMs.Call(nodes.t.Context(), nodes.getRackClient(name.Rack), name.GetFilter())
 	if err != nil {
 		nodes.t.Fatal(err)
 	}

@@ -26,7 +26,7 @@ func (server *Server) HandleBackup(write func(context.Context, api.BackupRequest
 			server.logger.Warn("backup aborted", "error", err)
 			panic(http.ErrAbortHandler)
 		case err != nil:
-			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+			writeError(writer, httpRequest, err)
 		}
 	})
 }

@@ -3,12 +3,12 @@ package admin
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/sys/driver"
 )
 
@@ -141,7 +141,7 @@ func runLongPoll(ctx context.Context, handler func()) error {
 	if connection, isTracked := ctx.Value(connectionKey{}).(*clientConnection); isTracked {
 		defer connection.listener.addLongPolls(-1)
 		if limit := limitByDescriptors(maxLongPolls, 4); connection.listener.addLongPolls(1) > limit {
-			return fmt.Errorf("%d requests are already waiting: try again later", limit)
+			return api.Errorf(api.CodeBusy, "%d requests are already waiting: try again later", limit)
 		}
 	}
 	runHandler(ctx, handler)

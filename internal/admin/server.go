@@ -3,6 +3,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,13 +39,13 @@ type Server struct {
 
 // NewServer returns a server with no operations.
 func NewServer(logger *slog.Logger) *Server {
-	mux := http.NewServeMux()
-	return &Server{mux: mux, logger: logger, http: http.Server{
-		Handler:           mux,
+	server := &Server{mux: http.NewServeMux(), logger: logger, http: http.Server{
 		ReadHeaderTimeout: readTimeout,
 		IdleTimeout:       readTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}}
+	server.http.Handler = http.HandlerFunc(server.serveOperation)
+	return server
 }
 
 // DecodeRequest reads all of body, which must be one JSON value without unknown keys. It returns io.EOF if body has no value.
@@ -64,7 +65,7 @@ func DecodeRequest(body io.Reader, request any) error {
 	return nil
 }
 
-// readRequest answers with status 400 unless isValid.
+// readRequest answers with an error unless isValid, which includes that the caller may act on the rack in request.
 func readRequest[Request any](writer http.ResponseWriter, httpRequest *http.Request, sizeLimit int64) (request Request, isValid bool) {
 	err := DecodeRequest(http.MaxBytesReader(writer, httpRequest.Body, sizeLimit), &request)
 	switch request := any(request).(type) {
@@ -78,7 +79,10 @@ func readRequest[Request any](writer http.ResponseWriter, httpRequest *http.Requ
 		}
 	}
 	if err != nil {
-		http.Error(writer, "invalid request body: "+err.Error(), http.StatusBadRequest)
+		err = api.Errorf(api.CodeMalformed, "invalid request body: %w", err)
+	}
+	if err = cmp.Or(err, checkRack(httpRequest.Context(), request)); err != nil {
+		writeError(writer, httpRequest, err)
 	}
 	return request, err == nil
 }
@@ -100,11 +104,10 @@ func Handle[Request, Response any](server *Server, operation api.Operation[Reque
 		if string(operation) != string(api.WaitForVM) {
 			runHandler(httpRequest.Context(), callHandler)
 		} else if limitErr := runLongPoll(httpRequest.Context(), callHandler); limitErr != nil {
-			http.Error(writer, limitErr.Error(), http.StatusServiceUnavailable)
-			return
+			err = limitErr
 		}
 		if err != nil {
-			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+			writeError(writer, httpRequest, err)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")

@@ -43,6 +43,8 @@ type Agent struct {
 	// they have left. No VM is in both.
 	attachments map[api.VMName]*attachment
 	detachments map[api.VMName]*detachment
+	// portNames indexes the attachments that have a port name.
+	portNames map[portNameKey]api.VMName
 	// configured holds the entries of vms, which the rack hosts without an attachment.
 	configured map[api.VMName]config.VM
 	// stopWorkers ends watchVMs, and waits for that.
@@ -133,13 +135,28 @@ func wrapVMError(name api.VMName, err error) error {
 
 // DetachVM serves api.DetachVM.
 func (agent *Agent) DetachVM(_ context.Context, request api.DetachRequest) (api.VM, error) {
+	vm, err := agent.detachVM(request)
+	if request.IsMissingOK && errors.Is(err, rack.ErrUnknownVM) {
+		return api.VM{Rack: request.Rack, VNI: request.VNI, MAC: request.MAC, PortName: request.PortName}, nil
+	}
+	return vm, err
+}
+
+func (agent *Agent) detachVM(request api.DetachRequest) (api.VM, error) {
 	if request.IsMigration && request.ShouldReturnToHost {
-		return api.VM{}, errors.New("expected either migration or return_to_host, not both")
+		return api.VM{}, api.Errorf(api.CodeInvalid, "expected either migration or return_to_host, not both")
+	}
+	if err := agent.resolvePortName(&request); err != nil {
+		return api.VM{}, err
 	}
 	defer agent.locks.lockVM(request.VMName)()
 	snapshot, err := agent.inspectHostedVM(request.VMName)
 	if err != nil {
 		return api.VM{}, err
+	}
+	if request.PortName != "" && request.PortName != snapshot.saved.PortName {
+		// The VM was replaced before this call had its lock.
+		return api.VM{}, newUnknownNameError(&request)
 	}
 	if request.IsMigration {
 		return snapshot.saved.getNextLocationEpoch(), agent.leaveRack(&snapshot, nil, false)
@@ -194,7 +211,7 @@ func (agent *Agent) describeVM(status *rack.VMStatus) api.VMStatus {
 	result.SetMACs(status.MACs, status.VirtualMACs)
 	if attached := agent.attachments[result.GetName()]; attached != nil {
 		result.TAP, result.Interface, result.Namespace = attached.origin.TAP, attached.origin.Interface, attached.origin.Namespace
-		result.Policy = attached.origin.Policy
+		result.Policy, result.PortName = attached.origin.Policy, attached.origin.PortName
 		result.Cause = cmp.Or(attached.failure, result.Cause)
 	}
 	return result
@@ -205,7 +222,8 @@ func (agent *Agent) ListVMs(ctx context.Context, filter api.VMFilter) ([]api.VMS
 	list, err := callOnLoop(agent.loop, func(fabric.Instant) ([]api.VMStatus, error) {
 		list := []api.VMStatus{}
 		for _, status := range agent.host.ListVMs(func(id fabric.RackID, key fabric.Key) bool {
-			return cmp.Or(filter.Rack, id) == id && cmp.Or(filter.VNI, key.VNI) == key.VNI && cmp.Or(filter.MAC, key.MAC) == key.MAC
+			name := api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC}
+			return filter.Matches(name) && admin.PermitsRack(ctx, id) && (filter.PortName == "" || agent.portNames[portNameKey{id, filter.PortName}] == name)
 		}) {
 			list = append(list, agent.describeVM(&status))
 		}
@@ -225,7 +243,7 @@ func (agent *Agent) ListVMs(ctx context.Context, filter api.VMFilter) ([]api.VMS
 // WaitForVM returns the VM's last state, also after the timeout.
 func (agent *Agent) WaitForVM(ctx context.Context, request api.WaitRequest) (api.VMStatus, error) {
 	if request.TimeoutSeconds < 0 || request.TimeoutSeconds > api.MaxWaitSeconds {
-		return api.VMStatus{}, fmt.Errorf("timeout_s is %v, expected 0 to %d", request.TimeoutSeconds, api.MaxWaitSeconds)
+		return api.VMStatus{}, api.Errorf(api.CodeInvalid, "timeout_s is %v, expected 0 to %d", request.TimeoutSeconds, api.MaxWaitSeconds)
 	}
 	var result api.VMStatus
 	timeout := time.Duration(cmp.Or(request.TimeoutSeconds, api.DefaultWaitSeconds) * float64(time.Second))

@@ -32,15 +32,15 @@ func validateVM(vm *api.VM) error {
 	hasDevice := hasDevice(vm)
 	switch {
 	case vm.Sequence != 0 && !vm.IsManaged:
-		return errors.New("sequence applies only to a managed VM")
+		return api.Errorf(api.CodeInvalid, "sequence applies only to a managed VM")
 	case vm.TAP != "" && vm.Interface != "":
-		return errors.New("expected either tap or interface, not both")
+		return api.Errorf(api.CodeInvalid, "expected either tap or interface, not both")
 	case vm.Interface != "" && vm.MAC == 0:
-		return errors.New("interface needs mac, the address of the guest")
+		return api.Errorf(api.CodeInvalid, "interface needs mac, the address of the guest")
 	case !hasDevice && (vm.Namespace != "" || len(vm.MACs) > 0):
-		return errors.New("netns and macs apply only with tap or interface")
+		return api.Errorf(api.CodeInvalid, "netns and macs apply only with tap or interface")
 	case !hasDevice && (vm.MAC == 0 || vm.IP == 0):
-		return errors.New("expected tap, or both mac and ip, or interface and mac")
+		return api.Errorf(api.CodeInvalid, "expected tap, or both mac and ip, or interface and mac")
 	}
 	return nil
 }
@@ -54,21 +54,22 @@ func newArrival(vm *api.VM) rack.Arrival {
 }
 
 func newRefusalError(vm *api.VM, refusal string) error {
-	return fmt.Errorf("VM %v is refused: %s", vm.MAC, refusal)
+	return api.Errorf(api.CodeNotAdmitted, "VM %v is refused: %s", vm.MAC, refusal)
 }
 
 // AttachVM serves api.AttachVM.
 func (agent *Agent) AttachVM(ctx context.Context, vm api.VM) (api.VM, error) {
 	if err := cmp.Or(validateVM(&vm), completeReservedMACs(&vm)); err != nil {
-		return vm, err
+		return vm, api.WithCode(api.CodeInvalid, err)
 	}
 	// A VM that an older build has saved with such an IP is still restored.
 	if vm.IP.Addr().IsMulticast() || vm.IP == math.MaxUint32 {
-		return vm, fmt.Errorf("ip is %v, expected a unicast address", vm.IP)
+		return vm, api.Errorf(api.CodeInvalid, "ip is %v, expected a unicast address", vm.IP)
 	}
 	request := attachRequest{VM: vm}
 	if hasDevice(&vm) {
 		request.device, request.deviceErr = agent.devices.Inspect(getLocation(&vm))
+		request.deviceErr = api.WithCode(api.CodeBadDevice, request.deviceErr)
 	}
 	if err := agent.completeMAC(&request); err != nil {
 		return vm, err
@@ -162,7 +163,7 @@ func (agent *Agent) addOrRepeat(ctx context.Context, request *attachRequest) (re
 		added.origin.Identity, added.device = previous.saved.Identity, previous.attached.device
 	case hasDevice(&request.VM):
 		if added.device, err = agent.devices.Open(getLocation(&request.VM), request.device.Identity); err != nil {
-			return nil, err
+			return nil, api.WithCode(api.CodeBadDevice, err)
 		}
 	}
 	if err := agent.addVM(added, previous.attached); err != nil || previous.state.IsActive() {
@@ -197,16 +198,16 @@ func (agent *Agent) validateRequest(request *attachRequest, previous *vmSnapshot
 	_, err := callOnLoop(agent.loop, func(now fabric.Instant) (api.Empty, error) {
 		arrival := newArrival(&request.VM)
 		if err := agent.host.ValidateArrival(now, &arrival); err != nil {
-			return api.Empty{}, wrapVMError(request.GetName(), err)
+			return api.Empty{}, wrapVMError(request.GetName(), api.WithCode(api.CodeInvalid, err))
 		}
-		if keepsDevice {
-			return api.Empty{}, nil
+		if err := agent.checkPortName(&request.VM); err != nil || keepsDevice {
+			return api.Empty{}, err
 		}
 		if owner := agent.findDeviceOwner(request.device.Identity); owner != nil && getLocation(&owner.origin.VM).IsInterface != (request.Interface != "") {
 			// The kernel refuses only a second use of the same kind.
-			return api.Empty{}, fmt.Errorf("%v: VM %v is attached to it", getLocation(&request.VM), owner.origin.MAC)
+			return api.Empty{}, api.Errorf(api.CodeConflict, "%v: VM %v is attached to it", getLocation(&request.VM), owner.origin.MAC)
 		}
-		return api.Empty{}, agent.host.CheckPortMTU(getLocation(&request.VM).Name, request.device.MTU)
+		return api.Empty{}, api.WithCode(api.CodeBadDevice, agent.host.CheckPortMTU(getLocation(&request.VM).Name, request.device.MTU))
 	})
 	return err
 }
@@ -233,7 +234,7 @@ func compareRequest(previous *vmSnapshot, request *attachRequest) (isRepeat bool
 }
 
 func hasSameSettings(left, right *api.VM) bool {
-	return left.IP == right.IP && left.IsManaged == right.IsManaged && hasListedMACs(left, right) && hasListedMACs(right, left) &&
+	return left.IP == right.IP && left.PortName == right.PortName && left.IsManaged == right.IsManaged && hasListedMACs(left, right) && hasListedMACs(right, left) &&
 		api.IsEqualPolicy(&left.Policy, &right.Policy) && getLocation(left) == getLocation(right)
 }
 
@@ -263,7 +264,7 @@ func (agent *Agent) checkLaterLocationEpoch(ctx context.Context, request *attach
 		return agent.host.GetTableSequence(name.Rack, name.GetKey()), nil
 	})
 	if err == nil && request.Sequence <= current {
-		return wrapVMError(name, fmt.Errorf("sequence is %d, expected one above the %d of its current location", request.Sequence, current))
+		return wrapVMError(name, api.Errorf(api.CodeConflict, "sequence is %d, expected one above the %d of its current location", request.Sequence, current))
 	}
 	return err
 }

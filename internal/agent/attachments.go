@@ -102,6 +102,14 @@ func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 	if err := agent.host.ValidateArrival(now, &arrival); err != nil {
 		return wrapVMError(name, err)
 	}
+	if err := agent.checkPortName(&added.origin.VM); err != nil && !added.isRestored && added.abortedOffer == nil {
+		return err
+	} else if err != nil {
+		// The VM has run here, so it must return even though another has taken its name.
+		agent.logger.Warn("a VM has lost its port name", "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", err)
+		added.origin.PortName = ""
+		agent.markChanged(name)
+	}
 	if _, isConfigured := agent.configured[name]; isConfigured || agent.attachments[name] != nil {
 		agent.forgetAttachment(name)
 		// A configured VM may have left already.
@@ -111,6 +119,9 @@ func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 		return err
 	}
 	agent.attachments[name] = added
+	if added.origin.PortName != "" {
+		agent.portNames[getPortNameKey(&added.origin.VM)] = name
+	}
 	delete(agent.detachments, name)
 	if added.device != nil {
 		added.watched = added.device
@@ -172,6 +183,7 @@ func (agent *Agent) setDetachment(detached detachment) {
 func (agent *Agent) forgetAttachment(name api.VMName) {
 	if removed := agent.attachments[name]; removed != nil {
 		agent.unwatchDevice(removed)
+		delete(agent.portNames, getPortNameKey(&removed.origin.VM))
 	}
 	delete(agent.attachments, name)
 }

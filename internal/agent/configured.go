@@ -62,7 +62,7 @@ func (agent *Agent) Reconfigure(now fabric.Instant, settings config.RackHost) er
 	}
 	forgetIfRemoved := func(name api.VMName) {
 		if _, err := agent.host.GetVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
-			delete(agent.attachments, name)
+			agent.forgetAttachment(name)
 			delete(agent.detachments, name)
 			agent.markChanged(name)
 		}

@@ -34,7 +34,7 @@ func Start(options Options) (*Agent, error) {
 	agent := &Agent{
 		loop: options.Loop, getNow: options.GetNow, devices: options.Devices, logger: options.Logger, host: options.Host,
 		store: store, changes: changeSet{counts: map[api.VMName]int{}}, configured: listConfiguredVMs(options.Settings),
-		attachments: map[api.VMName]*attachment{}, detachments: map[api.VMName]*detachment{},
+		attachments: map[api.VMName]*attachment{}, detachments: map[api.VMName]*detachment{}, portNames: map[portNameKey]api.VMName{},
 	}
 	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
 		agent.markChanged(api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})

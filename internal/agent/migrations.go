@@ -101,7 +101,7 @@ func (agent *Agent) BeginMigration(ctx context.Context, request api.DepartureReq
 	case snapshot.detached != nil && snapshot.detached.Offer != nil:
 		offer := *snapshot.detached.Offer
 		if offer.Rack != request.TargetRack {
-			return offer, wrapVMError(name, fmt.Errorf("its migration to rack %d has not ended: repeat that, or attach the VM here", offer.Rack))
+			return offer, wrapVMError(name, api.Errorf(api.CodeWrongState, "its migration to rack %d has not ended: repeat that, or attach the VM here", offer.Rack))
 		}
 		return offer, agent.checkLocation(&snapshot.detached.Last)
 	case snapshot.hostErr != nil:
@@ -110,7 +110,7 @@ func (agent *Agent) BeginMigration(ctx context.Context, request api.DepartureReq
 		// It is a further MAC of a port.
 		return api.VM{}, wrapVMError(name, rack.ErrUnknownVM)
 	case !snapshot.state.IsActive():
-		return api.VM{}, wrapVMError(name, fmt.Errorf("its state is %s, expected a VM that runs in this rack", snapshot.state))
+		return api.VM{}, wrapVMError(name, api.Errorf(api.CodeWrongState, "its state is %s, expected a VM that runs in this rack", snapshot.state))
 	}
 	if err := cmp.Or(checkCaller(ctx, &snapshot.saved.VM), agent.checkLocation(&snapshot.saved)); err != nil {
 		return api.VM{}, err
@@ -238,7 +238,7 @@ func (agent *Agent) AbortMigration(_ context.Context, request api.DepartureReque
 	case err != nil:
 		return api.VM{}, err
 	case snapshot.hostErr == nil && !snapshot.state.IsActive():
-		return api.VM{}, wrapVMError(name, errors.New("its state is "+string(snapshot.state)))
+		return api.VM{}, wrapVMError(name, api.Errorf(api.CodeWrongState, "its state is %s", snapshot.state))
 	case offer == nil:
 		return snapshot.saved.VM, snapshot.hostErr
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -111,7 +110,7 @@ func (agent *Agent) commitRecord(name api.VMName, record vmRecord) error {
 
 func wrapSaveError(err error) error {
 	if err != nil {
-		return fmt.Errorf("save the VM for a restart: %w", err)
+		return api.Errorf(api.CodeStorageFailed, "save the VM for a restart: %w", err)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"bilvane.example/evpn/api"
@@ -25,7 +24,7 @@ func (agent *Agent) UpdateVM(_ context.Context, request api.UpdateRequest) (api.
 		return api.VM{}, wrapVMError(name, rack.ErrUnknownVM)
 	case saved.TargetRack != fabric.NoRack && !slices.Contains(request.UpdatedRacks, saved.TargetRack):
 		// The guest would otherwise get its former settings back when it arrives.
-		return api.VM{}, wrapVMError(name, fmt.Errorf("its migration to rack %d is prepared, so update it there too: use --inventory or --to-admin, or updated_racks in the API", saved.TargetRack))
+		return api.VM{}, wrapVMError(name, api.Errorf(api.CodeWrongState, "its migration to rack %d is prepared, so update it there too: use --inventory or --to-admin, or updated_racks in the API", saved.TargetRack))
 	}
 	applyUpdate(&saved, &request)
 	if err := validateVM(&saved.VM); err != nil {
@@ -35,7 +34,7 @@ func (agent *Agent) UpdateVM(_ context.Context, request api.UpdateRequest) (api.
 	if _, err := callOnLoop(agent.loop, func(now fabric.Instant) (api.Empty, error) {
 		return api.Empty{}, agent.host.ValidateArrival(now, &settings)
 	}); err != nil {
-		return api.VM{}, wrapVMError(name, err)
+		return api.VM{}, wrapVMError(name, api.WithCode(api.CodeInvalid, err))
 	}
 	return saved.VM, agent.saveAndApply(name, &saved, func(now fabric.Instant) error {
 		if err := agent.host.UpdatePort(now, name.Rack, &settings); err != nil {

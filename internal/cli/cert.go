@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"bilvane.example/evpn/internal/cli/result"
-
 	"github.com/spf13/cobra"
 
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/ops/deploy"
 	"bilvane.example/evpn/internal/sys/pki"
@@ -22,7 +22,8 @@ type certOptions struct {
 	validity                    time.Duration
 	shouldRenew                 bool
 	reflectors, switches, racks []string
-	operators, readers          []string
+	operators, readers, agents  []string
+	agentRacks                  []uint
 }
 
 func newCertCommand() *cobra.Command {
@@ -34,6 +35,7 @@ func newCertCommand() *cobra.Command {
 Each needs ca.crt and its own .pem file, which holds its private key. Keep ca.key off the nodes.
 A running node uses a replaced file from its next connection.`,
 		Example: "  evpn cert --dir pki --inventory inventory.yaml --operator alice --reader monitoring\n" +
+			"  evpn cert --dir pki --agent server-7 --rack 7\n" +
 			"  evpn cert --dir pki --reflector 10.255.0.1 --switch 10.0.0.1,10.0.0.2",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.issueCertificates(command) },
@@ -47,6 +49,9 @@ A running node uses a replaced file from its next connection.`,
 	flags.StringSliceVar(&options.racks, "rack-process", nil, "`addresses` at which rack processes listen")
 	flags.StringSliceVar(&options.operators, "operator", nil, "`names` of users who may change the fabric")
 	flags.StringSliceVar(&options.readers, "reader", nil, "`names` of users who may only query it")
+	flags.StringSliceVar(&options.agents, "agent", nil, "`names` of programs that may only manage the VMs of --rack")
+	flags.UintSliceVar(&options.agentRacks, "rack", nil, "`IDs` of the racks of --agent")
+	command.MarkFlagsRequiredTogether("agent", "rack")
 	flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "lifetime of the certificates; without the flag, that of an operator is "+pki.DefaultOperatorValidity.String())
 	return command
 }
@@ -77,6 +82,16 @@ func (options *certOptions) listUsers() (users []pki.User, err error) {
 	}
 	for _, name := range options.readers {
 		users = append(users, pki.User{Access: pki.AccessReader, Name: name})
+	}
+	var racks []fabric.RackID
+	for _, id := range options.agentRacks {
+		if id == 0 || id > uint(fabric.MaxRackID) {
+			return nil, fmt.Errorf("--rack has %d, expected rack IDs from 1 to %d", id, fabric.MaxRackID)
+		}
+		racks = append(racks, fabric.RackID(id))
+	}
+	for _, name := range options.agents {
+		users = append(users, pki.User{Access: pki.AccessAgent, Name: name, Racks: racks})
 	}
 	for _, user := range users {
 		if err := user.Validate(); err != nil {

@@ -1,10 +1,10 @@
 package rack
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 )
@@ -22,8 +22,8 @@ const minPreparationTime = packet.MigrationInterval
 // The errors of PrepareDeparture and PauseVM, besides ErrUnknownRack and ErrUnknownVM.
 var (
 	ErrTargetRack  = fmt.Errorf("to_rack must be another rack, from 1 to %d", fabric.MaxRackID)
-	ErrNoDeparture = errors.New("no migration of the VM from this rack is prepared")
-	ErrInactiveVM  = errors.New("the VM is inactive, so it cannot leave this rack")
+	ErrNoDeparture = api.Errorf(api.CodeWrongState, "no migration of the VM from this rack is prepared")
+	ErrInactiveVM  = api.Errorf(api.CodeWrongState, "the VM is inactive, so it cannot leave this rack")
 )
 
 // Migrator runs the migrations of the racks of one Host.

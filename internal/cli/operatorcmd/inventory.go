@@ -24,7 +24,7 @@ type inventoryOptions struct {
 func (options *inventoryOptions) registerInventory(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringVarP(&options.inventoryPath, "inventory", "i", "", "reach the nodes of this inventory `file` over mutual TLS")
-	flags.StringVar(&options.certificatePath, "certificate", "", "operator or reader certificate `file` for --inventory, beside its ca.crt (default $"+certificateVariable+")")
+	flags.StringVar(&options.certificatePath, "certificate", "", "operator, reader or agent certificate `file` for --inventory, beside its ca.crt (default $"+certificateVariable+")")
 	command.MarkFlagsMutuallyExclusive("admin", "inventory")
 }
 

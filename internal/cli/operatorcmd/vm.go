@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,6 +70,7 @@ func (options *vmOptions) addFlags(command *cobra.Command) {
 	flags.Uint32Var((*uint32)(&options.vm.VNI), "vni", 0, "`VNI` of the tenant segment")
 	flags.TextVar(&options.vm.MAC, "mac", fabric.MAC(0), "MAC `address` of the VM")
 	flags.Lookup("mac").DefValue = ""
+	flags.StringVar((*string)(&options.vm.PortName), "name", "", "`name` of the VM's port, which is unique in its rack")
 	options.registerInventory(command)
 	command.MarkFlagsOneRequired("admin", "inventory")
 	command.PreRunE = options.openClient
@@ -86,8 +88,51 @@ func (options *vmOptions) newCommand(name, summary, outcome string, run func(con
 		return result.Write(command, vm, result.FormatLine("VM %v of VNI %d %s rack %d", vm.MAC, vm.VNI, outcome, vm.Rack))
 	}}
 	options.addFlags(command)
-	requireFlags(command, "rack", "vni")
 	return command
+}
+
+// requireExistingVM makes command take either --rack, --vni and --mac, or --name.
+func (options *vmOptions) requireExistingVM(command *cobra.Command) {
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := options.resolvePortName(command); err != nil {
+			return err
+		}
+		return run(command, arguments)
+	}
+}
+
+// resolvePortName completes the rack, the VNI and the MAC of the VM with --name, and without it requires their flags.
+func (options *vmOptions) resolvePortName(command *cobra.Command) error {
+	if options.vm.PortName == "" {
+		missing := slices.DeleteFunc([]string{"mac", "rack", "vni"}, command.Flags().Changed)
+		if len(missing) > 0 {
+			return fmt.Errorf(`required flag(s) "%s" not set, nor --name`, strings.Join(missing, `", "`))
+		}
+		return nil
+	}
+	if options.client == nil {
+		return errors.New("--name with --inventory needs --rack: 'evpn locate --name' finds it")
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
+	defer cancel()
+	list, err := options.client.ListVMs(ctx, options.getFilter())
+	switch {
+	case err != nil:
+		return err
+	case len(list) == 0:
+		return api.Errorf(api.CodeNotFound, "no VM has the name %q", options.vm.PortName)
+	case len(list) > 1:
+		return fmt.Errorf("racks %d and %d have a VM with the name %q: give --rack", list[0].Rack, list[1].Rack, options.vm.PortName)
+	}
+	options.vm.Rack, options.vm.VNI, options.vm.MAC = list[0].Rack, list[0].VNI, list[0].MAC
+	return nil
+}
+
+func (options *vmOptions) getFilter() api.VMFilter {
+	filter := options.vm.GetName().GetFilter()
+	filter.PortName = options.vm.PortName
+	return filter
 }
 
 func getNamespacePath(nameOrPath string) string {
@@ -124,6 +169,7 @@ func newAttachCommand() *cobra.Command {
 	command.Long = "Attach a VM to a tenant segment. Repeating the command changes nothing. With --tap, --mac defaults to the device's address."
 	command.Example = `  evpn vm attach --admin rack.sock --rack 1 --vni 100 --tap eth0 --netns guest --ip 192.168.0.20
   evpn vm attach --admin rack.sock --rack 1 --vni 100 --interface vm1 --mac 02:00:00:00:00:14 --managed --ips 192.168.0.20,fd00::20`
+	requireFlags(command, "rack", "vni")
 	addDeviceFlags(command, vm, "")
 	flags := command.Flags()
 	flags.TextVar(&vm.IP, "ip", fabric.IPv4(0), "IPv4 `address` of the VM")
@@ -139,13 +185,22 @@ func newDetachCommand() *cobra.Command {
 	var options vmOptions
 	var request api.DetachRequest
 	command := options.newCommand("detach", "Delete a VM and release its device", "detached from", func(ctx context.Context) (api.VM, error) {
-		request.VMName = options.vm.GetName()
+		request.VMName, request.PortName = options.vm.GetName(), options.vm.PortName
 		return options.client.DetachVM(ctx, request)
 	})
 	command.Example = "  evpn vm detach --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14"
 	command.Flags().BoolVar(&request.IsMigration, "migration", false, "the VM has moved to another rack, so do not withdraw its address")
 	command.Flags().BoolVar(&request.ShouldReturnToHost, "return-to-host", false, "leave the VM's --interface up, and let the host's own network stack get its frames")
-	requireFlags(command, "mac")
+	command.Flags().BoolVar(&request.IsMissingOK, "missing-ok", false, "succeed if the rack does not host the VM")
+	options.requireExistingVM(command)
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		err := run(command, arguments)
+		if request.IsMissingOK && api.GetErrorCode(err) == api.CodeNotFound {
+			return result.Write(command, options.vm, result.FormatLine("%v", err))
+		}
+		return err
+	}
 	return command
 }
 
@@ -163,7 +218,7 @@ func writeVMs(list ...api.VMStatus) func(io.Writer) error {
 			rows = append(rows, []field{
 				{"rack", vm.Rack}, {"vni", vm.VNI}, {"mac", vm.MAC}, {"ip", vm.IP}, {"state", vm.State}, {"sequence", sequence},
 				{"device", cmp.Or(vm.TAP, vm.Interface)}, {"macs", joinValues(vm.MACs)},
-				{"ips", joinValues(vm.IPs)}, {"port", port}, {"drops", formatDrops(vm.Drops)}, {"cause", vm.Cause},
+				{"ips", joinValues(vm.IPs)}, {"port", port}, {"drops", formatDrops(vm.Drops)}, {"name", string(vm.PortName)}, {"cause", vm.Cause},
 			})
 		}
 		return writeTable(output, rows)
@@ -177,7 +232,7 @@ func newVMListCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
 			defer cancel()
-			query := client.Bind(api.ListVMs, api.VMFilter(options.vm.GetName()))
+			query := client.Bind(api.ListVMs, options.getFilter())
 			if options.nodes != nil {
 				return options.listFabricVMs(command, query)
 			}
@@ -239,6 +294,6 @@ func newWaitCommand() *cobra.Command {
 	}
 	options.addFlags(command)
 	command.Flags().DurationVar(&timeout, "timeout", api.DefaultWaitSeconds*time.Second, "how long to wait")
-	requireFlags(command, "rack", "vni", "mac")
+	options.requireExistingVM(command)
 	return command
 }

@@ -72,7 +72,7 @@ the VM use any IP again. The VM's inactive and superseded ports change too, in e
 	command.Flags().StringVar(&destinationPath, "to-admin", "", "admin `socket` of the destination of a prepared migration, if it is another process")
 	command.MarkFlagsMutuallyExclusive("to-admin", "inventory")
 	command.MarkFlagsOneRequired("ips", "macs", "allow-dhcp-server", "allow-router-advertisements")
-	requireFlags(command, "mac")
+	options.requireExistingVM(command)
 	return command
 }
 
@@ -85,7 +85,7 @@ func selectIfChanged[Value any](flags *pflag.FlagSet, name string, value *Value)
 
 // updateVM first updates the other ports at which the guest can arrive. If it misses the target of a prepared migration, the VM's rack refuses.
 func (options *vmOptions) updateVM(ctx context.Context, destinationPath string, request api.UpdateRequest) (api.VM, error) {
-	if current, err := findVM(ctx, options.client, request.VMName); err != nil {
+	if current, err := options.client.FindVM(ctx, request.VMName); err != nil {
 		return api.VM{}, err
 	} else if current != nil && current.State.IsActive() {
 		ports, err := options.listPorts(ctx, destinationPath)

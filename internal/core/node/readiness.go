@@ -1,12 +1,13 @@
 package node
 
 import (
-	"errors"
 	"time"
+
+	"bilvane.example/evpn/api"
 )
 
 // ErrNotReady means that a table may lack records, so that a query of it could be answered wrongly.
-var ErrNotReady = errors.New("not ready")
+var ErrNotReady = api.Errorf(api.CodeNotReady, "not ready")
 
 // CommitStallTimeout is the duration of a commit from which its disk counts as failing.
 const CommitStallTimeout = 10 * time.Second

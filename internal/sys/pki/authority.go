@@ -19,14 +19,12 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/sys/atomicfile"
 )
 
 const (
-	// ServerName is the same in every certificate, so that crypto/tls does its standard verification.
-	// Which node the peer is gets checked against its OPEN.
-	ServerName = "node.evpn.invalid"
 	// DefaultValidity is the lifetime of a node's certificate.
 	DefaultValidity = 365 * 24 * time.Hour
 	// DefaultOperatorValidity is shorter, because such a certificate can change every node and cannot be revoked.
@@ -121,7 +119,7 @@ func (authority *Authority) Issue(identity node.Identity, validity time.Duration
 func (authority *Authority) IssueInto(directory string, identity node.Identity, validity time.Duration) (string, error) {
 	return authority.writeKeyPair(directory, &x509.Certificate{
 		Subject:  pkix.Name{CommonName: identity.RouterID.String(), OrganizationalUnit: []string{identity.Role}},
-		DNSNames: []string{ServerName}, KeyUsage: x509.KeyUsageDigitalSignature,
+		DNSNames: []string{api.ServerName}, KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}, validity)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
 )
@@ -28,7 +29,7 @@ func LoadConfig(authorityPath, certificatePath string, self node.Identity) (*tls
 	}
 	return &tls.Config{
 		Certificates: []tls.Certificate{keyPair}, RootCAs: roots, ClientCAs: roots,
-		ClientAuth: tls.RequireAndVerifyClientCert, ServerName: ServerName, MinVersion: tls.VersionTLS13,
+		ClientAuth: tls.RequireAndVerifyClientCert, ServerName: api.ServerName, MinVersion: tls.VersionTLS13,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}, nil
 }
@@ -103,7 +104,7 @@ func verifyChain(keyPair tls.Certificate, roots *x509.CertPool, name string, usa
 func checkOwnCertificate(keyPair tls.Certificate, roots *x509.CertPool, self node.Identity) error {
 	// One verification would accept either usage.
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		if _, err := verifyChain(keyPair, roots, ServerName, usage); err != nil {
+		if _, err := verifyChain(keyPair, roots, api.ServerName, usage); err != nil {
 			return err
 		}
 	}
