@@ -59,6 +59,8 @@ const (
 	maxStaticSegments = 4096
 	// maxReflectorsPerSwitch is the width of a switch's bit sets of reflectors.
 	maxReflectorsPerSwitch = 64
+	// PreferredReflectorCount is the number of reflectors up to which a generated switch configuration adds those of other sites.
+	PreferredReflectorCount = 3
 )
 
 func (limits *SwitchLimits) applyDefaults() {

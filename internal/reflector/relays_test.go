@@ -124,3 +124,34 @@ func TestOwnChangesAreNumberedWithoutTheRelays(t *testing.T) {
 		t.Errorf("the numberings are %v, expected %v", numberings, expected)
 	}
 }
+
+func TestReceiptsOmitUnchangedRanges(t *testing.T) {
+	f := newRelayFixture()
+	var rangeCounts []int
+	f.target.OnMessage = func(message wire.Message) {
+		if receipts, isReceipts := message.(*wire.Receipts); isReceipts {
+			rangeCounts = append(rangeCounts, len(receipts.Ranges))
+		}
+	}
+	f.sendNumbered(firstNumber, f.changes[:2])
+	f.send(f.target, &wire.ReceiptRequest{})
+	f.send(f.target, &wire.ReceiptRequest{})
+	f.sendNumbered(firstNumber+2, f.changes[2:3])
+	f.send(f.target, &wire.ReceiptRequest{})
+	if expected := []int{1, 0, 1}; !slices.Equal(rangeCounts, expected) {
+		t.Errorf("the answers have %v ranges, expected %v", rangeCounts, expected)
+	}
+}
+
+func TestReceiptOutlastsAnAnswerWithoutItsRange(t *testing.T) {
+	f := newRelayFixture()
+	f.receipts = newReceipts(1, 0, 2*firstNumber)
+	f.sendNumbered(firstNumber, f.changes)
+	f.receipts = &wire.Receipts{}
+	for index := range f.changes {
+		f.changes[index].Sequence++
+	}
+	if f.sendNumbered(firstNumber+uint64(len(f.changes)), f.changes); len(f.target.Addresses) > 0 {
+		t.Errorf("%d changes were relayed, expected none", len(f.target.Addresses))
+	}
+}

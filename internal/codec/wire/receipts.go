@@ -19,7 +19,8 @@ type Receipt struct {
 	First, End  uint64
 }
 
-// Receipts answers a ReceiptRequest. Its receiver need not relay the changes in Ranges.
+// Receipts answers a ReceiptRequest. Its receiver need not relay the changes in Ranges. An origin without a range
+// keeps that of the session's earlier answers.
 type Receipts struct{ Ranges []Receipt }
 
 const (

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/lab/scenario"
 )
 
@@ -100,7 +101,8 @@ func (topology *Topology) addRacks() {
 	}
 }
 
-// assignReflectors rotates both the order of the local reflectors and the choice of the remote one.
+// assignReflectors rotates both the order of the local reflectors and the choice of the remote ones. In a fabric with
+// regions those are of the switch's own, and complete its list to config.PreferredReflectorCount.
 func (topology *Topology) assignReflectors() {
 	sites, perSite := topology.Scenario.Topology.Sites, topology.Scenario.Topology.ReflectorsPerSite
 	for index := range topology.Switches {
@@ -110,11 +112,31 @@ func (topology *Topology) assignReflectors() {
 		for rank := range perSite {
 			node.Reflectors = append(node.Reflectors, NodeID(site+(position+rank)%perSite*sites))
 		}
-		if sites > 1 {
-			remoteSite := (site + 1 + position%(sites-1)) % sites
-			node.Reflectors = append(node.Reflectors, NodeID(remoteSite+(position/(sites-1)+site)%perSite*sites))
+		remoteSites, remoteCount := topology.listRemoteSites(site), 1
+		if topology.Scenario.Topology.Regions > 0 {
+			remoteCount = max(1, config.PreferredReflectorCount-perSite)
+		}
+		for rank := range min(remoteCount, len(remoteSites)) {
+			remoteSite := remoteSites[(position+rank)%len(remoteSites)]
+			node.Reflectors = append(node.Reflectors, NodeID(remoteSite+(position/len(remoteSites)+site)%perSite*sites))
 		}
 	}
+}
+
+// listRemoteSites returns the other sites of the region of site, from the next one on. If there is none, it returns those of the fabric.
+func (topology *Topology) listRemoteSites(site int) []int {
+	size := &topology.Scenario.Topology
+	var all, regional []int
+	for offset := 1; offset < size.Sites; offset++ {
+		other := (site + offset) % size.Sites
+		if all = append(all, other); size.GetRegion(other) == size.GetRegion(site) {
+			regional = append(regional, other)
+		}
+	}
+	if len(regional) == 0 {
+		return all
+	}
+	return regional
 }
 
 // addLinks attaches each rack to those switches of its site that have the fewest racks so far.

@@ -94,3 +94,27 @@ func BenchmarkBuildReference(b *testing.B) {
 		Build(source, DefaultBasePort)
 	}
 }
+
+func TestSwitchesUseThreeReflectorsOfTheirRegion(t *testing.T) {
+	for _, perSite := range []int{1, 2} {
+		source := loadReference(t)
+		size := &source.Topology
+		size.Regions, size.ReflectorsPerSite, size.VMs, size.LargeRacks.Count = 3, perSite, 20_000, 0
+		layout := Build(source, DefaultBasePort)
+		sessionCounts := make([]int, len(layout.Reflectors))
+		for _, node := range layout.Switches {
+			if distinct := slices.Compact(slices.Sorted(slices.Values(node.Reflectors))); len(distinct) != 3 {
+				t.Fatalf("%s has the reflectors %v, expected three different ones", node.Name, node.Reflectors)
+			}
+			for rank, id := range node.Reflectors {
+				if reflector := layout.Nodes[id]; reflector.Region != node.Region || (reflector.Site == node.Site) != (rank < perSite) {
+					t.Fatalf("%s of site %d has %s of site %d at rank %d", node.Name, node.Site, reflector.Name, reflector.Site, rank)
+				}
+				sessionCounts[id]++
+			}
+		}
+		if slices.Max(sessionCounts)-slices.Min(sessionCounts) > 4 {
+			t.Errorf("with %d reflectors per site, the session counts are %v", perSite, sessionCounts)
+		}
+	}
+}

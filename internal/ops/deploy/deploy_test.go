@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
 )
 
@@ -176,6 +177,23 @@ gateway:
 	} {
 		if _, err := renderFiles("inventory.yaml", []byte(strings.Replace(text, test[0], test[1], 1))); err == nil || !strings.Contains(err.Error(), test[2]) {
 			t.Errorf("%s: error is %v, expected %q", test[1], err, test[2])
+		}
+	}
+}
+
+func TestSwitchPrefersTheReflectorsOfItsRegion(t *testing.T) {
+	source := Inventory{}
+	for site := range 7 {
+		// Sites 0 to 2 and 3 to 5 are regions, and site 6 is alone.
+		source.Reflectors = append(source.Reflectors, routeReflector{
+			Router: router{RouterID: fabric.RouterID(100 + site), Site: fabric.SiteID(site), Region: uint16(site / 3)},
+		})
+	}
+	for site, local := range source.Reflectors {
+		selected := source.selectReflectors(edgeSwitch{Router: router{RouterID: 1, Site: local.Router.Site, Region: local.Router.Region}})
+		isForeign := func(index int) bool { return index/3 != site/3 }
+		if len(selected) != 3 || selected[0] != site || slices.ContainsFunc(selected, isForeign) != (site == 6) {
+			t.Errorf("a switch of site %d has the reflectors of sites %v", site, selected)
 		}
 	}
 }

@@ -59,7 +59,8 @@ func (entry router) buildPeer() config.Peer {
 }
 
 // selectReflectors returns indexes into Reflectors. By default they are the reflectors of the
-// switch's site and one of another site, or two others if the site has none. Ranking by a hash of the
+// switch's site and at least one of another site, of its own region first. They are at least two, and in an inventory
+// with regions config.PreferredReflectorCount. Ranking by a hash of the
 // two router IDs spreads the load, and keeps the choice stable while other nodes come and go.
 func (source *Inventory) selectReflectors(entry edgeSwitch) (selected []int) {
 	for _, name := range entry.Reflectors {
@@ -72,18 +73,26 @@ func (source *Inventory) selectReflectors(entry edgeSwitch) (selected []int) {
 		hash := (uint64(entry.Router.RouterID)<<32 | uint64(source.Reflectors[index].Router.RouterID)) * 0x9e3779b97f4a7c15
 		return (hash ^ hash>>32) * 0xbf58476d1ce4e5b9
 	}
-	var remote []int
+	var regional, remote []int
 	for index, reflector := range source.Reflectors {
-		if reflector.Router.Site == entry.Router.Site {
+		switch {
+		case reflector.Router.Site == entry.Router.Site:
 			selected = append(selected, index)
-		} else {
+		case reflector.Router.Region == entry.Router.Region:
+			regional = append(regional, index)
+		default:
 			remote = append(remote, index)
 		}
 	}
-	for _, indexes := range [][]int{selected, remote} {
+	for _, indexes := range [][]int{selected, regional, remote} {
 		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(computeRank(a), computeRank(b)) })
 	}
-	return append(selected, remote[:min(len(remote), max(1, 2-len(selected)))]...)
+	minCount := 2
+	if slices.ContainsFunc(source.Reflectors, func(reflector routeReflector) bool { return reflector.Router.Region != 0 }) {
+		minCount = config.PreferredReflectorCount
+	}
+	remote = append(regional, remote...)
+	return append(selected, remote[:min(len(remote), max(1, minCount-len(selected)))]...)
 }
 
 // buildNodes returns the reflectors, the switches and the rack processes, in that order.

@@ -19,13 +19,49 @@ type serial struct {
 
 // relays is the part of a session with a reflector that decides which relays it needs.
 type relays struct {
-	// receipts is the peer's last answer. It is about the changes below askedEnd, the log's count at the last request.
-	receipts []wire.Receipt
+	// received holds the peer's latest receipt for each origin, and sent this reflector's. An answer has only the ranges that differ from sent.
+	received, sent receiptTable
+	// askedEnd is the log's count at the last request, whose answer is about the changes below it.
 	askedEnd uint64
 	// isAwaited means that the peer has not answered that request, and isPending that this reflector has not answered the peer's.
 	isAwaited, isPending bool
 	// numberedCount is the number of records of the peer's last Numbering that have not arrived.
 	numberedCount int
+}
+
+// receiptTable holds one receipt per origin, sorted by router ID.
+type receiptTable []wire.Receipt
+
+func (t receiptTable) findIndex(origin fabric.RouterID) (index int, isFound bool) {
+	low, high := 0, len(t)
+	for low < high {
+		if middle := (low + high) / 2; t[middle].Reflector < origin {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, low < len(t) && t[low].Reflector == origin
+}
+
+// get returns an empty range if origin has no receipt.
+func (t receiptTable) get(origin fabric.RouterID) wire.Receipt {
+	if index, isFound := t.findIndex(origin); isFound {
+		return t[index]
+	}
+	return wire.Receipt{Reflector: origin}
+}
+
+// set reports whether receipt differs from the stored one. A full table takes no further origin.
+func (t *receiptTable) set(receipt wire.Receipt) (hasChanged bool) {
+	index, isFound := t.findIndex(receipt.Reflector)
+	switch {
+	case isFound:
+		hasChanged, (*t)[index] = (*t)[index] != receipt, receipt
+	case len(*t) < wire.MaxReceiptCount:
+		hasChanged, *t = true, slices.Insert(*t, index, receipt)
+	}
+	return hasChanged
 }
 
 func (p *Peer) receiveNumbering(numbering *wire.Numbering) {
@@ -48,10 +84,13 @@ func (p *Peer) takeSerials(message *wire.Addresses) (first serial) {
 }
 
 func (p *Peer) receiveReceipts(message *wire.Receipts) {
-	p.relays.receipts, p.relays.isAwaited = append(p.relays.receipts[:0], message.Ranges...), false
+	for _, receipt := range message.Ranges {
+		p.relays.received.set(receipt)
+	}
+	p.relays.isAwaited = false
 }
 
-// answerReceiptRequest tells the peer which changes of the other reflectors this table has merged, if it has asked.
+// answerReceiptRequest tells the peer which changes of the other reflectors this table has merged since the last answer, if it has asked.
 func (p *Peer) answerReceiptRequest() {
 	if !p.relays.isPending {
 		return
@@ -59,7 +98,7 @@ func (p *Peer) answerReceiptRequest() {
 	answer := &p.server.receipts
 	answer.Ranges, p.relays.isPending = answer.Ranges[:0], false
 	for _, origin := range p.server.reflectors {
-		if origin != p && origin.merged.First < origin.merged.End && len(answer.Ranges) < wire.MaxReceiptCount {
+		if origin != p && origin.merged.First < origin.merged.End && p.relays.sent.set(origin.merged) {
 			answer.Ranges = append(answer.Ranges, origin.merged)
 		}
 	}
@@ -98,7 +137,7 @@ func (p *Peer) sendRelays(end uint64) (hasSent bool) {
 			continue
 		}
 		if receipt.Reflector != entry.origin.id {
-			receipt = p.relays.findReceipt(entry.origin.id)
+			receipt = p.relays.received.get(entry.origin.id)
 		}
 		isReceived := entry.serial.incarnation == receipt.Incarnation && entry.serial.number >= receipt.First && entry.serial.number < receipt.End
 		if !isReceived && p.isSendable(st.index, entry) {
@@ -106,11 +145,4 @@ func (p *Peer) sendRelays(end uint64) (hasSent bool) {
 		}
 	}
 	return s.output.send(p.transport)
-}
-
-func (r *relays) findReceipt(origin fabric.RouterID) wire.Receipt {
-	if index := slices.IndexFunc(r.receipts, func(receipt wire.Receipt) bool { return receipt.Reflector == origin }); index >= 0 {
-		return r.receipts[index]
-	}
-	return wire.Receipt{Reflector: origin}
 }
