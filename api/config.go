@@ -20,6 +20,8 @@ type ConfigResult struct {
 	FileLimitChanges []ConfigChange `json:"file_limit_changes,omitzero"`
 	// TemporaryLimits lead from the running limits to those of the content, if applying the content keeps the running ones.
 	TemporaryLimits []ConfigChange `json:"temporary_limits,omitempty"`
+	// ChangesSealing means that the content of an InstallRequest has another effective mode of sealing, or other secrets.
+	ChangesSealing bool `json:"changes_sealing,omitempty"`
 	// Refusal is the reason why a request with ShouldApply changed nothing.
 	Refusal string `json:"refusal,omitempty"`
 }
@@ -41,6 +43,8 @@ const (
 	PhaseCompare InstallPhase = "compare"
 	// PhaseAdd applies and saves the file, but keeps the peers and links that it removes.
 	PhaseAdd InstallPhase = "add"
+	// PhaseSeal is PhaseAdd, which changes the mode of sealing by one step, with a second step.
+	PhaseSeal InstallPhase = "seal"
 	// PhaseDropReflectors is PhaseAdd, except that a switch keeps no reflector that the file removes.
 	PhaseDropReflectors InstallPhase = "drop_reflectors"
 	// PhaseFinish applies the file, and replaces the one that the node starts with.
@@ -49,7 +53,7 @@ const (
 
 // Validate refuses an unknown or empty phase.
 func (phase InstallPhase) Validate() error {
-	if phases := []InstallPhase{PhaseCompare, PhaseAdd, PhaseDropReflectors, PhaseFinish}; !slices.Contains(phases, phase) {
+	if phases := []InstallPhase{PhaseCompare, PhaseAdd, PhaseSeal, PhaseDropReflectors, PhaseFinish}; !slices.Contains(phases, phase) {
 		return Errorf(CodeInvalid, "phase is %q: expected one of %v", phase, phases)
 	}
 	return nil

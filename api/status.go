@@ -56,6 +56,8 @@ type Status struct {
 	TLS *TLSCounters `json:"tls,omitempty"`
 	// Certificate is nil without TLS.
 	Certificate *CertificateStatus `json:"certificate,omitempty"`
+	// Sealing is nil for a node of 0.3.
+	Sealing *SealingStatus `json:"sealing,omitempty"`
 	// Disk is nil for a node without a data directory.
 	Disk *DiskSpace `json:"disk,omitempty"`
 	// Detail is the status of the role's state machine, with its counters.

@@ -76,6 +76,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} refuses its new certificate files, and would not start with them. See 'evpn show status --node'."}
+      - alert: EVPNDatagramsUnsealed
+        expr: evpn_unsealed == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} accepts forged datagrams beyond loopback. Turn on sealing with 'evpn cert --new-secret'."}
       - alert: EVPNTombstonesNotCollected
         expr: evpn_reflector_tombstones > 0 and evpn_reflector_collection_lag_seconds > 2 * evpn_reflector_tombstone_retention_seconds
         for: 30m

@@ -59,6 +59,18 @@ tests:
           - exp_labels: {node: leaf-2, severity: warning}
             exp_annotations: {summary: "leaf-2 refuses its new certificate files, and would not start with them. See 'evpn show status --node'."}
 
+  - name: sealing
+    interval: 1m
+    input_series:
+      - {series: 'evpn_unsealed{node="leaf-1"}', values: 1 1 0x20}
+      - {series: 'evpn_unsealed{node="leaf-2"}', values: 1x22}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: EVPNDatagramsUnsealed
+        exp_alerts:
+          - exp_labels: {node: leaf-2, severity: warning}
+            exp_annotations: {summary: "leaf-2 accepts forged datagrams beyond loopback. Turn on sealing with 'evpn cert --new-secret'."}
+
   - name: authority
     interval: 1m
     input_series:

@@ -55,18 +55,28 @@ type inventoryFabric struct {
 
 // startInventoryFabric returns once each node of nodes, which is part of an inventory, is settled.
 func startInventoryFabric(t *testing.T, nodes string) *inventoryFabric {
+	f := prepareInventoryFabric(t, nodes)
+	f.startAllNodes()
+	return f
+}
+
+// prepareInventoryFabric writes the inventory and the authority.
+func prepareInventoryFabric(t *testing.T, nodes string) *inventoryFabric {
 	f := &inventoryFabric{testFabric: newTestFabric(t), network: fmt.Sprintf("127.%d.%d", 3+rand.N(250), rand.N(256))}
 	settings := "asn: 65000\ntls_directory: DIR/pki\nconfig_directory: DIR/etc\nruntime_directory: DIR/run\nstate_directory: DIR/state\n"
 	f.writeFile("inventory.yaml", strings.NewReplacer("DIR", f.directory, "NET", f.network).Replace(settings+nodes))
 	requireNoError(t, os.Mkdir(filepath.Join(f.directory, "etc"), 0o700))
 	f.expectCommand("cert --dir pki --operator alice --reader monitoring", 0, "pki/reader-monitoring.pem")
+	return f
+}
+
+func (f *inventoryFabric) startAllNodes() {
 	var names []string
 	for _, member := range f.listMembers() {
 		names = append(names, member.Name)
 	}
 	f.installNodes(names...)
 	f.waitUntilSettled()
-	return f
 }
 
 func (f *inventoryFabric) listMembers() []deploy.Member {

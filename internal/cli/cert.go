@@ -18,12 +18,12 @@ import (
 
 // certOptions holds the flags of 'evpn cert'.
 type certOptions struct {
-	directory, inventoryPath    string
-	validity                    time.Duration
-	shouldRenew                 bool
-	reflectors, switches, racks []string
-	operators, readers, agents  []string
-	agentRacks                  []uint
+	directory, inventoryPath     string
+	validity                     time.Duration
+	shouldRenew, shouldAddSecret bool
+	reflectors, switches, racks  []string
+	operators, readers, agents   []string
+	agentRacks                   []uint
 }
 
 func newCertCommand() *cobra.Command {
@@ -32,13 +32,21 @@ func newCertCommand() *cobra.Command {
 		Use:   "cert",
 		Short: "Create a certificate authority, and issue certificates for mutual TLS",
 		Long: `Issue a certificate to each named node and user. Without --renew, the authority is created if the directory has none.
-Each needs ca.crt and its own .pem file, which holds its private key. Keep ca.key off the nodes.
-A running node uses a replaced file from its next connection.`,
+Each needs ca.crt and its own .pem file, which holds its private key. Keep ca.key and datagram.key off the nodes.
+A running node uses a replaced file from its next connection.
+
+A node also needs its .secret file, which seals its datagrams. A new authority comes with secret 1. With --new-secret, each node
+in --dir gains another one, which the nodes use once the inventory names it as 'secret'.`,
 		Example: "  evpn cert --dir pki --inventory inventory.yaml --operator alice --reader monitoring\n" +
 			"  evpn cert --dir pki --agent server-7 --rack 7\n" +
 			"  evpn cert --dir pki --reflector 10.255.0.1 --switch 10.0.0.1,10.0.0.2",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return options.issueCertificates(command) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.shouldAddSecret {
+				return options.addSecret(command)
+			}
+			return options.issueCertificates(command)
+		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.directory, "dir", "pki", "`directory` of the authority and the certificates")
@@ -53,7 +61,20 @@ A running node uses a replaced file from its next connection.`,
 	flags.UintSliceVar(&options.agentRacks, "rack", nil, "`IDs` of the racks of --agent")
 	command.MarkFlagsRequiredTogether("agent", "rack")
 	flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "lifetime of the certificates; without the flag, that of an operator is "+pki.DefaultOperatorValidity.String())
+	flags.BoolVar(&options.shouldAddSecret, "new-secret", false, "add a datagram secret for each node in --dir, and issue nothing")
+	for _, name := range []string{"inventory", "renew", "reflector", "switch", "rack-process", "operator", "reader", "agent", "validity"} {
+		command.MarkFlagsMutuallyExclusive("new-secret", name)
+	}
 	return command
+}
+
+func (options *certOptions) addSecret(command *cobra.Command) error {
+	id, fileCount, err := pki.CreateSecret(options.directory)
+	if err != nil {
+		return fmt.Errorf("--new-secret: %w", err)
+	}
+	return result.Write(command, map[string]any{"secret": id, "files": fileCount}, result.FormatLine(
+		"added secret %d to %d files. Install each node's .secret file, set 'secret: %d' in the inventory, and run 'evpn config apply'", id, fileCount, id))
 }
 
 // listNamedNodes returns the nodes of --reflector, --switch and --rack-process.

@@ -17,6 +17,7 @@ import (
 func (edge Switch) MergeReloadable(next Switch) Switch {
 	edge.AddressTimeout, edge.SegmentHoldDown, edge.Limits = next.AddressTimeout, next.SegmentHoldDown, next.Limits
 	edge.Links, edge.Reflectors, edge.UnderlayMTU = next.Links, next.Reflectors, next.UnderlayMTU
+	edge.mergeSealing(next.Process, edge.TLS == next.TLS)
 	return edge
 }
 
@@ -24,6 +25,7 @@ func (edge Switch) MergeReloadable(next Switch) Switch {
 func (reflector Reflector) MergeReloadable(next Reflector) Reflector {
 	reflector.TombstoneRetention, reflector.Limits.AddressesPerRack = next.TombstoneRetention, next.Limits.AddressesPerRack
 	reflector.Mesh, reflector.Switches = next.Mesh, next.Switches
+	reflector.mergeSealing(next.Process, reflector.TLS == next.TLS)
 	// A new speaker must not be admitted before the key, the filter and the sources that are meant for it.
 	if slices.Equal(reflector.MD5Keys, next.MD5Keys) && reflector.IsInsecure == next.IsInsecure && reflector.Listen == next.Listen &&
 		reflect.DeepEqual(reflector.Filters, next.Filters) && reflect.DeepEqual(reflector.Gateway, next.Gateway) {
@@ -65,6 +67,7 @@ func (host RackHost) MergeReloadable(next RackHost) RackHost {
 		}
 	}
 	host.Racks, host.UnderlayMTU = racks, next.UnderlayMTU
+	host.mergeSealing(next.Process, host.TLS == next.TLS)
 	return host
 }
 

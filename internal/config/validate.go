@@ -110,6 +110,7 @@ func (reflector *Reflector) Validate(newError ErrorFunc) error {
 	check := newValidator(newError)
 	check.requireProcess(&reflector.Process)
 	check.requireAdminListen(&reflector.Process, reflector.TLS)
+	check.requireSealing(&reflector.Process, reflector.TLS)
 	check.requireRouter(&reflector.Router)
 	check.require(reflector.DataDir != "", "data_dir", "required: expected the directory of the reflector's store")
 	check.requireDuration("tombstone_retention", reflector.TombstoneRetention, time.Second, maxDuration)
@@ -145,6 +146,7 @@ func (edge *Switch) Validate(newError ErrorFunc) error {
 	check := newValidator(newError)
 	check.requireProcess(&edge.Process)
 	check.requireAdminListen(&edge.Process, edge.TLS)
+	check.requireSealing(&edge.Process, edge.TLS)
 	check.require(edge.Listen.IP != 0, "listen", "0.0.0.0 is not a tunnel endpoint: expected the address at which other switches reach this one")
 	check.requireRouter(&edge.Router)
 	check.requireUnderlayMTU(edge.UnderlayMTU)
@@ -170,6 +172,7 @@ func (host *RackHost) Validate(newError ErrorFunc) error {
 	check.requireProcess(&host.Process)
 	check.requireUnderlayMTU(host.UnderlayMTU)
 	check.requireAdminListen(&host.Process, host.TLS)
+	check.requireSealing(&host.Process, host.TLS)
 	check.require(len(host.Racks) > 0, "racks", "required: expected at least one rack")
 	for index, rack := range host.Racks {
 		path := fmt.Sprintf("racks[%d]", index)

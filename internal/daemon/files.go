@@ -12,6 +12,14 @@ import (
 // CheckFiles reads the certificates, the keys, the saved drain and the identity of the store that settings names, as the node would at its start.
 // settings is a config.Reflector, config.Switch or config.RackHost.
 func CheckFiles(settings any) error {
+	if err := checkRoleFiles(settings); err != nil {
+		return err
+	}
+	_, err := getSealingSource(settings).loadSettings()
+	return err
+}
+
+func checkRoleFiles(settings any) error {
 	switch settings := settings.(type) {
 	case config.Reflector:
 		_, err := readMD5Keys(settings.MD5Keys)

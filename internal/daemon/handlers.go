@@ -56,6 +56,7 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 			if status, detail = getStatus(now); process.tls != nil {
 				status.TLS = new(process.tls.GetCounters())
 			}
+			status.Sealing = new(process.sealing.GetStatus())
 			if process.drain != nil {
 				state := process.drain.getState()
 				status.TemporaryDrains, status.PermanentDrains = state.Temporary, state.Permanent

@@ -18,6 +18,7 @@ import (
 	"bilvane.example/evpn/internal/sys/driver"
 	"bilvane.example/evpn/internal/sys/mtls"
 	"bilvane.example/evpn/internal/sys/pki"
+	"bilvane.example/evpn/internal/sys/seal"
 )
 
 // process holds what every role needs.
@@ -44,6 +45,7 @@ type process struct {
 	// tls and credentials are nil without TLS. A rack process has only credentials.
 	tls         *mtls.Layer
 	credentials *pki.Credentials
+	sealing     sealing
 }
 
 // openProcess binds the node's sockets. router is empty for a rack process.
@@ -65,14 +67,18 @@ func (runner Runner) openProcess(settings config.Process, role api.Role, router 
 	}
 	opened := &process{
 		settings: settings, role: role, router: router, name: name, startedAt: driver.Now(), md5Keys: md5Keys, driver: sockets, admin: admin.NewServer(logger),
-		environment: node.Environment{Network: sockets, Observer: node.NopObserver{}, Logger: logger, Seed: rand.Uint64()},
+		environment: node.Environment{Observer: node.NopObserver{}, Logger: logger, Seed: rand.Uint64()},
 	}
+	opened.sealing.Layer = seal.New(settings.Listen, sockets, driver.Now)
+	opened.environment.Network = opened.sealing.Layer
 	if settings.Lab != nil {
 		self := Node{Settings: settings, Role: role, RouterID: routerID, StartedAt: opened.startedAt, Admin: opened.admin, process: opened}
 		if opened.lab, err = runner.JoinLab(self, &opened.environment); err != nil {
 			sockets.Release()
 			return nil, fmt.Errorf("join lab %s: %w", settings.Lab.Directory, err)
 		}
+		// A lab reads the datagrams to apply its faults, so it is above the sealing. Its delays apply to the handshakes too.
+		opened.sealing.HandshakeNetwork = opened.environment.Network
 	}
 	return opened, nil
 }
@@ -98,6 +104,7 @@ func (process *process) runMachine(ctx context.Context, machine node.Machine, in
 	if process.lab != nil {
 		machine = process.lab.WrapMachine(machine, inputs)
 	}
+	process.sealing.Machine, machine = machine, process.sealing.Layer
 	ctx, stopMachine := context.WithCancelCause(ctx)
 	defer stopMachine(nil)
 	process.handleRestart(stopMachine)

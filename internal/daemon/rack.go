@@ -26,6 +26,9 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 	if err := process.loadCredentials(settings.TLS, node.NewRackIdentity(settings.Listen)); err != nil {
 		return err
 	}
+	if err := process.sealing.start(settings); err != nil {
+		return err
+	}
 	if process.lab == nil {
 		host := rack.New(settings, process.getEnvironment())
 		process.handleRackQueries(host)

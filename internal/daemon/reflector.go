@@ -27,6 +27,9 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	if err := process.enableTLS(settings.Router, node.CertifiedReflector); err != nil {
 		return err
 	}
+	if err := process.sealing.start(settings); err != nil {
+		return err
+	}
 
 	disk, err := process.openStore(&settings)
 	if err != nil {

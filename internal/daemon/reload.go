@@ -92,7 +92,7 @@ func (service *reloader[Settings]) checkNextStart() error {
 	running := listResources(service.running)
 	// The file may have keys that only the next binary knows, which validates it too.
 	if next, err := service.load(service.process.settings.Path); err == nil {
-		return errors.Join(service.checkSuccessor(service.running, next), running.checkAvailable(listResources(next)))
+		return errors.Join(service.checkSuccessor(service.running, next), service.process.sealing.checkNextStart(next), running.checkAvailable(listResources(next)))
 	}
 	return nil
 }
@@ -157,8 +157,13 @@ func (service *reloader[Settings]) installContent(_ context.Context, request api
 	if err := service.checkSuccessor(service.running, next); err != nil {
 		return result, err
 	}
-	isTransition := request.Phase == api.PhaseAdd || request.Phase == api.PhaseDropReflectors
+	sealing, err := service.process.sealing.planChange(service.mergeReloadable(next))
+	if result.ChangesSealing = sealing != nil; err != nil {
+		return result, err
+	}
+	isTransition := request.Phase != api.PhaseCompare && request.Phase != api.PhaseFinish
 	if isTransition {
+		sealing.setStep(&next, request.Phase)
 		kept := service.running
 		if edge, isSwitch := any(&kept).(*config.Switch); isSwitch && request.Phase == api.PhaseDropReflectors {
 			edge.Reflectors = nil
@@ -216,9 +221,15 @@ func (service *reloader[Settings]) rewriteFile(pending *atomicfile.Pending, sett
 // applyReloadable applies those settings of next that need no restart, and records the outcome in result.
 func (service *reloader[Settings]) applyReloadable(next Settings, result api.ConfigResult) (api.ConfigResult, error) {
 	process, merged := service.process, service.mergeReloadable(next)
-	err := process.driver.Do(func(now fabric.Instant) {
+	sealing, err := process.sealing.prepare(merged)
+	if err != nil {
+		return result, err
+	}
+	err = process.driver.Do(func(now fabric.Instant) {
 		if refusal := service.apply(now, merged); refusal != nil {
 			result.Refusal = refusal.Error()
+		} else {
+			process.sealing.apply(merged, sealing)
 		}
 	})
 	if err != nil || result.Refusal != "" {

@@ -23,6 +23,9 @@ func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logg
 	if err := process.enableTLS(settings.Router, node.CertifiedSwitch); err != nil {
 		return err
 	}
+	if err := process.sealing.start(settings); err != nil {
+		return err
+	}
 	if settings.HasVXLAN {
 		if err := process.driver.OpenVXLAN(fabric.Endpoint{IP: fabric.IPv4(settings.RouterID), Port: fabric.VXLANPort}); err != nil {
 			return fmt.Errorf("vxlan needs router_id as an address of this host: %w", err)

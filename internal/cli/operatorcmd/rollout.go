@@ -108,7 +108,7 @@ func (options *rolloutOptions) planRollout(command *cobra.Command, nodes *operat
 	options.ReportStep = func(name string, phase api.InstallPhase) {
 		if !result.IsJSON(command) {
 			fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", name, map[api.InstallPhase]string{
-				api.PhaseAdd: "additions applied", api.PhaseDropReflectors: "old reflectors dropped", api.PhaseFinish: "applied and saved",
+				api.PhaseAdd: "additions applied", api.PhaseSeal: "sealing changed", api.PhaseDropReflectors: "old reflectors dropped", api.PhaseFinish: "applied and saved",
 			}[phase])
 		}
 	}

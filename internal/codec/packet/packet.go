@@ -348,10 +348,9 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	} else if packet.hasExcludedRack() {
 		headerSize += excludedRackSize
 	}
-	optionWords := uint64(headerSize-geneveHeaderSize) / 4
-	geneve := optionWords<<56 | (geneveControl|geneveCritical)<<48 | protocolControl<<32
+	geneve, option := encodeFixedPrefix(packet.Kind, uint64(headerSize-geneveHeaderSize)/4)
 	if packet.Kind.HasFrame() {
-		geneve = optionWords<<56 | geneveCritical<<48 | protocolEthernet<<32 | uint64(packet.VNI&fabric.MaxVNI)<<8
+		geneve |= uint64(packet.VNI&fabric.MaxVNI) << 8
 	}
 	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRepeat, flagRepeat) | selectFlag(packet.IsRedirected, flagRedirected) |
 		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed) | selectFlag(packet.IsAlert, flagAlert) |
@@ -369,8 +368,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		flags = flags&^(flagLossy|flagReceipts) | selectFlag(packet.IsLossy, flagLossy) | selectFlag(packet.AcceptsReceipts, flagReceipts)
 	default:
 	}
-	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
-		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
+	option |= uint64(flags&getFlagMask(packet.Kind)) << 16
 	if packet.Kind.hasSendTime(flags) {
 		option |= uint64(packet.SendTime)
 	} else if packet.Kind.hasStamp() {

@@ -10,9 +10,9 @@ import (
 	"bilvane.example/evpn/internal/sys/pki"
 )
 
-// issueCertificate gives router a certificate if the scenario has TLS. The authority is that of all
+// issueCertificate gives a node a certificate, and seals its datagrams, if the scenario has TLS. The authority is that of all
 // hosts, or on a single machine the run directory's own.
-func (instance *lab) issueCertificate(router *config.Router, role string) error {
+func (instance *lab) issueCertificate(process *config.Process, files *config.TLS, identity node.Identity) error {
 	if !instance.Topology.Scenario.Topology.HasTLS {
 		return nil
 	}
@@ -27,8 +27,8 @@ func (instance *lab) issueCertificate(router *config.Router, role string) error 
 	if err != nil {
 		return err
 	}
-	router.TLS.CA = authority.GetCertificatePath()
-	router.TLS.Certificate, err = authority.IssueInto(directory, node.Identity{Role: role, RouterID: router.RouterID}, pki.DefaultValidity)
+	files.CA, process.Sealing.Mode = authority.GetCertificatePath(), config.SealingAuto
+	files.Certificate, err = authority.IssueInto(directory, identity, pki.DefaultValidity)
 	return err
 }
 

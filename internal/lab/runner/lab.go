@@ -217,18 +217,21 @@ func (instance *lab) writeConfig(id topology.NodeID) error {
 	case scenario.RoleReflector:
 		reflector := layout.BuildReflectorConfig(id)
 		reflector.DataDir = instance.getDataPath(id)
-		if err := instance.issueCertificate(&reflector.Router, node.CertifiedReflector); err != nil {
+		if err := instance.issueCertificate(&reflector.Process, &reflector.TLS, node.Identity{Role: node.CertifiedReflector, RouterID: reflector.RouterID}); err != nil {
 			return err
 		}
 		settings, process = &reflector, &reflector.Process
 	case scenario.RoleSwitch:
 		edge := layout.BuildSwitchConfig(id)
-		if err := instance.issueCertificate(&edge.Router, node.CertifiedSwitch); err != nil {
+		if err := instance.issueCertificate(&edge.Process, &edge.TLS, node.Identity{Role: node.CertifiedSwitch, RouterID: edge.RouterID}); err != nil {
 			return err
 		}
 		settings, process = &edge, &edge.Process
 	default:
 		host := layout.BuildRackHostConfig(id)
+		if err := instance.issueCertificate(&host.Process, &host.TLS, node.NewRackIdentity(host.Listen)); err != nil {
+			return err
+		}
 		settings, process = &host, &host.Process
 	}
 	process.Admin = instance.GetSocketPath(id)

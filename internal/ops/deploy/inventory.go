@@ -21,6 +21,9 @@ type Inventory struct {
 	// TLSDirectory holds, on each machine, the files that 'evpn cert' writes.
 	TLSDirectory string `yaml:"tls_directory"`
 	IsInsecure   bool   `yaml:"insecure"`
+	// Sealing is config.SealingAuto if omitted, unless IsInsecure.
+	Sealing config.SealingMode `yaml:"sealing"`
+	Secret  config.SecretID    `yaml:"secret"`
 
 	Binary          string `yaml:"binary"`
 	ConfigDirectory string `yaml:"config_directory"`
@@ -108,7 +111,7 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 		Binary: "/usr/local/bin/evpn", ConfigDirectory: "/etc/evpn", User: "evpn", RuntimeDirectory: defaultRuntimeDirectory, StateDirectory: defaultStateDirectory,
 		UnderlayMTU: config.DefaultUnderlayMTU, BFDInterval: config.DefaultBFDInterval, Import: config.ImportLocal, AddressTimeout: config.DefaultAddressTimeout,
 		SegmentHoldDown: config.DefaultSegmentHoldDown, TombstoneRetention: config.DefaultTombstoneRetention, RecoveryTimeout: config.DefaultRecoveryTimeout,
-		reflectorIndexes: map[string]int{}, switchIndexes: map[string]int{},
+		Secret: config.FirstSecret, reflectorIndexes: map[string]int{}, switchIndexes: map[string]int{},
 	}
 	document, err := config.Decode(path, data, source)
 	if err != nil {
@@ -218,6 +221,8 @@ func (check *validator) requireSettings(source *Inventory) {
 	}
 	check.requireName("user", source.User)
 	check.require((source.TLSDirectory != "") != source.IsInsecure, "tls_directory", "expected either tls_directory or insecure: true")
+	check.require(source.Secret != 0, "secret", "expected a number from 1, as 'evpn cert --new-secret' prints it")
+	check.require(!source.IsInsecure || (config.Sealing{Mode: source.Sealing}).IsOff(), "sealing", "the secrets are beside the certificates: expected tls_directory")
 	check.require(len(source.Reflectors) > 0, "reflectors", "required: expected at least one reflector")
 	check.require(len(source.Switches) > 0, "switches", "required: expected at least one switch")
 }

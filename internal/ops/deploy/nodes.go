@@ -32,6 +32,9 @@ func (source *Inventory) buildProcess(member Member) config.Process {
 	result := config.Process{Listen: member.Listen, Admin: source.getAdminPath(member), BFDInterval: source.BFDInterval}
 	if !source.IsInsecure {
 		result.AdminListen = member.GetAdminEndpoint()
+		if result.Sealing.Mode = cmp.Or(source.Sealing, config.SealingAuto); source.Secret != config.FirstSecret {
+			result.Sealing.Secrets = []config.SecretID{source.Secret}
+		}
 	}
 	return result
 }

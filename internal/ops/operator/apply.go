@@ -42,6 +42,7 @@ type Difference struct {
 	file   deploy.ConfigFile
 	// additionContent, unless empty, replaces the content of file in api.PhaseAdd.
 	additionContent string
+	changesSealing  bool
 }
 
 // NeedsRestart reports whether a change takes effect only at the node's next start.
@@ -109,7 +110,7 @@ func (rollout *Rollout) compareNodes(ctx context.Context, inventory *deploy.Inve
 			answer.Result.Changes = append(answer.Result.Changes, answer.Result.TemporaryLimits...)
 		}
 		if len(answer.Result.Changes) > 0 || answer.Result.IsFileDifferent {
-			rollout.Differences = append(rollout.Differences, &Difference{Node: answer.Node, Changes: answer.Result.Changes, target: targets[index], file: files[answer.Node]})
+			rollout.Differences = append(rollout.Differences, &Difference{Node: answer.Node, Changes: answer.Result.Changes, target: targets[index], file: files[answer.Node], changesSealing: answer.Result.ChangesSealing})
 		}
 	}
 	return err
@@ -133,6 +134,9 @@ func (rollout *Rollout) Run(ctx context.Context) error {
 		{api.RoleReflector, rollout.addPeers}, {api.RoleReflector, rollout.waitForMesh},
 		{api.RoleSwitch, rollout.addPeers}, {api.RoleRack, rollout.addPeers},
 	}); err != nil {
+		return err
+	}
+	if err := rollout.stepSealing(ctx); err != nil {
 		return err
 	}
 	if rollout.survey.source == nil {

@@ -21,6 +21,9 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 	if rollout.isChecked || len(rollout.Differences) == 0 {
 		return nil
 	}
+	if err := rollout.checkSealing(); err != nil {
+		return err
+	}
 	if rollout.changedRacks = rollout.listChangedRacks("switches["); rollout.survey.source != nil {
 		if err := rollout.checkAttachments(ctx); err != nil {
 			return err

@@ -77,6 +77,13 @@ func (s *snapshot) addStatus(name string, status api.Status) {
 		s.addMetric("authority_expiry_timestamp_seconds", "When the issuer of the node's certificate expires.", float64(certificate.AuthorityExpiresAt.Unix()), labels)
 		s.addMetric("certificate_reload_failed", "1 if the node has refused its present certificate files.", certificate.ReloadError != "", labels)
 	}
+	if sealing := status.Sealing; sealing != nil {
+		s.addMetric("unsealed", "1 if the node accepts unsealed datagrams at an address beyond loopback.", sealing.IsExposed, labels)
+		s.addMetric("sealing_handshakes_total", "Sessions of sealing that were established.", float64(sealing.Handshakes), labels)
+		for reason, count := range map[string]uint64{"unsealed": sealing.Unsealed, "unauthentic": sealing.Unauthentic, "replayed": sealing.Replayed, "no_key": sealing.NoKey} {
+			s.addMetric("sealing_drops_total", "Datagrams that sealing has dropped.", float64(count), prometheus.Labels{"node": name, "reason": reason})
+		}
+	}
 	if disk := status.Disk; disk != nil {
 		s.addMetric("disk_available_bytes", "Free space in the data directory.", float64(disk.AvailableBytes), labels)
 		s.addMetric("disk_size_bytes", "Size of the data directory's file system.", float64(disk.SizeBytes), labels)

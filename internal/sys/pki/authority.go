@@ -22,6 +22,7 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/sys/atomicfile"
+	"bilvane.example/evpn/internal/sys/seal"
 )
 
 const (
@@ -41,6 +42,7 @@ const (
 type Authority struct {
 	directory string
 	keyPair   tls.Certificate
+	secrets   seal.Secrets
 }
 
 // OpenAuthority loads the authority in directory, and creates one if directory has neither of its files.
@@ -60,6 +62,9 @@ func LoadAuthority(directory string) (authority *Authority, err error) {
 	if authority.keyPair, err = loadKeyPair(authority.GetCertificatePath(), filepath.Join(directory, keyFileName)); err != nil {
 		return nil, fmt.Errorf("load certificate authority in %s: %w", directory, err)
 	}
+	if authority.secrets, err = loadFabricSecrets(directory); err != nil {
+		return nil, err
+	}
 	return authority, nil
 }
 
@@ -77,6 +82,9 @@ func createAuthority(certificatePath, keyPath string) error {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(keyPath), 0o700); err != nil {
+		return err
+	}
+	if err := createFirstSecret(filepath.Dir(keyPath)); err != nil {
 		return err
 	}
 	return errors.Join(writeKeyFile(keyPath, key), atomicfile.Write(certificatePath, bytes.NewReader(certificate), 0o644))
@@ -111,12 +119,19 @@ func (authority *Authority) GetCertificatePath() string {
 func (authority *Authority) GetCertificate() []byte { return authority.keyPair.Certificate[0] }
 
 // Issue writes a new key and its certificate to one file, replacing an earlier one, and returns its path.
+// It also writes the file of GetSecretsPath, if the fabric has secrets.
 func (authority *Authority) Issue(identity node.Identity, validity time.Duration) (string, error) {
 	return authority.IssueInto(authority.directory, identity, validity)
 }
 
 // IssueInto is Issue with the file in directory.
 func (authority *Authority) IssueInto(directory string, identity node.Identity, validity time.Duration) (string, error) {
+	if len(authority.secrets) > 0 {
+		path := GetSecretsPath(filepath.Join(directory, FormatFileName(identity.Role, identity.RouterID.String())))
+		if err := writeKeyFile(path, encodeSecrets(authority.secrets, identity)); err != nil {
+			return "", err
+		}
+	}
 	return authority.writeKeyPair(directory, &x509.Certificate{
 		Subject:  pkix.Name{CommonName: identity.RouterID.String(), OrganizationalUnit: []string{identity.Role}},
 		DNSNames: []string{api.ServerName}, KeyUsage: x509.KeyUsageDigitalSignature,
