@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -34,9 +35,13 @@ type hostProcess struct {
 }
 
 func (space *workspace) startHost(index int, flags string) *hostProcess {
+	return space.startHostCommand(fmt.Sprintf("lab run scenario.yaml --hosts hosts.yaml --host host-%d --history history/%d %s", index, index, flags))
+}
+
+func (space *workspace) startHostCommand(arguments string) *hostProcess {
 	ctx, cancel := context.WithTimeout(space.t.Context(), commandTimeout)
 	space.t.Cleanup(cancel)
-	command := space.newCommand(ctx, fmt.Sprintf("lab run scenario.yaml --hosts hosts.yaml --host host-%d --history history/%d %s", index, index, flags))
+	command := space.newCommand(ctx, arguments)
 	pipe, err := command.StderrPipe()
 	if err == nil {
 		err = command.Start()
@@ -88,6 +93,19 @@ faults:
 	if result.Addresses != 200 || result.Hosts.Count != 4 || result.Hosts.Drift.Count != 4 || result.Hosts.ClockError.Max == 0 || result.SwitchRSS.Count != 4 ||
 		result.Move.Count == 0 || result.Withdrawal.Count == 0 || result.Resync.Count != 1 || result.Packets.UnicastDelivered == 0 {
 		t.Errorf("unexpected report %+v", result)
+	}
+	for index := range hosts {
+		hosts[index] = space.startHostCommand(fmt.Sprintf("lab check history/%d --hosts hosts.yaml --host host-%d --report shared.json", index, index))
+	}
+	for _, host := range hosts {
+		host.expectExit(0, "")
+	}
+	shared := space.readReport("shared.json")
+	last := len(shared.Phases) - 1
+	checkPhase := shared.Phases[last]
+	shared.Phases = shared.Phases[:last]
+	if checkPhase.Name != "check" || checkPhase.Hosts.Count != 4 || !reflect.DeepEqual(shared, result) {
+		t.Errorf("the hosts' own check reports %+v and then the phase %+v, expected %+v", shared, checkPhase, result)
 	}
 	for lost := range hosts {
 		directories := slices.Delete([]string{"history/0", "history/1", "history/2", "history/3"}, lost, lost+1)

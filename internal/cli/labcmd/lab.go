@@ -205,16 +205,22 @@ func drawScenario(arguments []string, seed uint64, size chaos.Size) (*scenario.S
 
 func newCheckCommand() *cobra.Command {
 	var reportPath, faultsPath string
+	var hostFlags labHostFlags
 	command := &cobra.Command{
 		Use:   "check DIR...",
 		Short: "Check a history that 'evpn lab run --history DIR' recorded",
 		Long: `Check a history that 'evpn lab run --history DIR' recorded.
 For a run with --hosts, merge the histories of all hosts, which may be anywhere below the DIRs.
+With --hosts, the same command on each machine checks that machine's history in DIR instead, and the first
+host gives the verdict.
 
 The exit code is 0 if every promise was kept, 1 after a violation, and 2 if a history is missing.`,
 		Example: "  evpn lab run --history history && evpn lab check history",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if hostFlags.isSet(command) {
+				return hostFlags.checkHost(command, arguments, faultsPath, reportPath)
+			}
 			verdict, err := runner.CheckHistory(arguments, faultsPath)
 			if err != nil {
 				return err
@@ -222,6 +228,7 @@ The exit code is 0 if every promise was kept, 1 after a violation, and 2 if a hi
 			return printVerdict(command, verdict, reportPath)
 		},
 	}
+	hostFlags.registerIdentity(command, "check together with the other machines in `FILE`")
 	command.Flags().StringVar(&faultsPath, "faults", "", "read the faults that were injected into whole machines from `FILE`")
 	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to `FILE`, and for NAME.json also NAME.html")
 	return command

@@ -66,9 +66,12 @@ func drawRecord(t *rapid.T, codec *Codec, now fabric.Instant) history.Record {
 	if kind < history.KindUnicast {
 		record.Packet, record.SourceRack = history.PacketID{}, 0
 	}
-	if kind == history.KindNextHop || kind == history.KindDetection {
+	switch {
+	case kind == history.KindNextHop || kind == history.KindDetection:
 		record.Key = fabric.Key{}
-	} else if kind < history.KindUnicast {
+	case kind == history.KindAdvertisement || kind == history.KindAcceptance:
+		record.RouteID = history.RouteID(drawValue(7, 1<<32-1))
+	case kind < history.KindUnicast:
 		record.Node = 0
 	}
 	switch kind {

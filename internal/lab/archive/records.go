@@ -121,8 +121,12 @@ func (s *state) codeRecord(record *history.Record) {
 		if !s.codePending(k, record) {
 			s.codeAddress(k, record)
 		}
-	case history.KindConfirmation, history.KindAdvertisement, history.KindAcknowledgement:
+	case history.KindConfirmation, history.KindAcknowledgement, history.KindLoad:
 		s.codeAddress(k, record)
+	case history.KindAdvertisement, history.KindAcceptance:
+		s.codeAddress(k, record)
+		s.codeNode(k, record, k.previous.Node, 0)
+		record.RouteID = codeValue(c, &k.checksum, record.RouteID)
 	case history.KindSegment, history.KindSegmentDigest:
 		record.Key.VNI = codeDifference(c, &k.vni, record.Key.VNI, k.previous.Key.VNI)
 		s.isImported[record.Key.VNI] = node.SegmentState(record.Flag) != node.SegmentLeft

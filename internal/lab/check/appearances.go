@@ -44,7 +44,7 @@ func (v *vm) hasStayed(id fabric.RackID, span interval) bool {
 // findFirstAcceptance returns the earliest acceptance of a route of the checked switch by any reflector, or nil.
 func (c *routerCheck) findFirstAcceptance(record *routeRecord) (first *acceptance) {
 	for _, reflector := range c.reflectors {
-		acceptances := reflector.getTable().acceptances[c.vmIndex]
+		acceptances := reflector.getTable(c.vmIndex).acceptances[c.vmIndex]
 		for index := range acceptances {
 			if accepted := &acceptances[index]; (first == nil || accepted.at < first.at) && c.isAcceptanceOf(accepted, routeMessage{record, c.router}) {
 				first = accepted

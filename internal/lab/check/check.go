@@ -66,7 +66,21 @@ func Check(input *Input) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	output, results := report.New(), c.workers[0].findings
+	results, err := c.indexHistory()
+	if err != nil {
+		return nil, err
+	}
+	c.checkRacks()
+	c.checkRouters()
+	c.collectFindings(results)
+	output := c.buildReport(results)
+	c.reportExamples(results, output)
+	return output, nil
+}
+
+// indexHistory reads what the checks of all racks and routers share, and returns the findings that need no worker.
+func (c *checker) indexHistory() (*findings, error) {
+	results := c.newFindings()
 	if err := c.scanLogs(); err != nil {
 		return nil, err
 	}
@@ -75,20 +89,39 @@ func Check(input *Input) (*report.Report, error) {
 	}
 	c.matchDetections(results)
 	c.buildTimelines(results)
-
 	failures := make([]error, len(c.rackProcesses))
 	c.runParallel(len(c.rackProcesses), func(w *worker, index int) { failures[index] = w.collectReceipts(c.rackProcesses[index]) })
-	if err := errors.Join(failures...); err != nil {
-		return nil, err
-	}
+	c.runParallel(len(c.racks), func(_ *worker, index int) { c.racks[index].sortReceipts() })
+	return results, errors.Join(failures...)
+}
+
+func (c *checker) checkRacks() {
 	c.runParallel(len(c.racks), func(w *worker, index int) { w.checkRack(fabric.RackID(index)) })
 	c.runParallel(len(c.unicastFlows), func(w *worker, index int) { w.checkUnicastFlow(c.unicastFlows[index]) })
+}
+
+func (c *checker) checkRouters() {
 	c.runParallel(len(c.routers), func(w *worker, index int) { w.checkRouter(c.routers[index]) })
-	for _, w := range c.workers[1:] {
+}
+
+// collectFindings moves the workers' findings to results.
+func (c *checker) collectFindings(results *findings) {
+	for _, w := range c.workers {
 		results.merge(w.findings)
 	}
+	c.resetWorkers()
+}
 
-	c.reportRun(output)
+func (c *checker) resetWorkers() {
+	for _, w := range c.workers {
+		w.findings = c.newFindings()
+	}
+}
+
+// buildReport returns the report without its examples.
+func (c *checker) buildReport(results *findings) *report.Report {
+	output := report.New()
+	c.reportRun(results, output)
 	c.reportMoves(results, output)
 	c.reportFailures(results, output)
 	c.reportGaps(results, output)
@@ -96,11 +129,17 @@ func Check(input *Input) (*report.Report, error) {
 	c.reportRecovery(results, output)
 	c.reportForwarding(output)
 	c.reportDeliveries(results, output)
+	c.reportMissing(output)
+	return output
+}
+
+func (c *checker) reportExamples(results *findings, output *report.Report) {
+	for violation, subjects := range results.examples {
+		output.Examples[violation] = c.buildExamples(subjects)
+	}
 	for key, samples := range results.slowest {
 		output.Slowest[key] = c.buildExamples(samples)
 	}
-	c.reportMissing(output)
-	return output, nil
 }
 
 func newChecker(input *Input) (*checker, error) {
@@ -119,7 +158,7 @@ func newChecker(input *Input) (*checker, error) {
 	}
 	c.listFailures()
 	for _, current := range c.routers {
-		current.getTable = sync.OnceValue(func() *table { return c.parseTable(current) })
+		current.loadTable = sync.OnceValue(func() *table { return c.parseTable(current) })
 	}
 	size := 0
 	for index := range input.Logs {
@@ -130,7 +169,7 @@ func newChecker(input *Input) (*checker, error) {
 	}
 	c.loadSwitchTables = sync.OnceFunc(func() {
 		c.keepsSwitchTables.Store(true)
-		c.runParallel(len(c.switches), func(_ *worker, index int) { c.switches[index].getTable() })
+		c.runParallel(len(c.switches), func(_ *worker, index int) { c.switches[index].loadTable() })
 	})
 	c.markMissing()
 	return c, c.assignLogs(input.Logs)
@@ -153,30 +192,36 @@ func (c *checker) runParallel(count int, process func(w *worker, index int)) {
 }
 
 // reportRun fills in the lab's own measurements, the faults and the restart times.
-func (c *checker) reportRun(output *report.Report) {
+func (c *checker) reportRun(results *findings, output *report.Report) {
 	output.Processes, output.CPUCores, output.Resources = c.run.Processes, c.run.CPUCores, c.run.Resources
 	output.ResourceTrends = report.NewTrends(c.run.Resources)
 	output.StartupSeconds = convertToMilliseconds(c.run.ConvergedAt.Sub(c.run.StartedAt)) / 1000
 	output.SwitchRSS, output.ReflectorRSS = report.NewDistribution(c.run.SwitchRSS), report.NewDistribution(c.run.ReflectorRSS)
+	output.Phases = report.NewPhases(c.run.Phases)
 	var resyncs []float64
 	for _, current := range c.faults {
 		entry := report.Fault{Action: current.Action, Targets: c.formatTargets(current), Seconds: c.convertToSeconds(current.StartedAt)}
 		if current.UndoneAt != 0 {
 			raiseFigure(&entry.UndoneSeconds, c.convertToSeconds(current.UndoneAt))
 		}
+		firstResync := len(resyncs)
 		for _, target := range current.routers {
 			for _, process := range target.incarnations[1:] {
 				if current.Action != history.ActionKill || process.start != current.UndoneAt {
 					continue
 				}
 				if servingAt := process.getServingStart(); servingAt == fabric.Never {
-					c.workers[0].exempted[exemptResyncUnfinished]++
+					results.exempted[exemptResyncUnfinished]++
 				} else {
 					resyncs = append(resyncs, servingAt.Sub(process.start).Seconds())
-					raiseFigure(&entry.Resync, servingAt.Sub(process.start).Seconds())
+					raiseFigure(&entry.Resync, resyncs[len(resyncs)-1])
+					if *entry.Resync == resyncs[len(resyncs)-1] {
+						entry.LastResynced = target.Name
+					}
 				}
 			}
 		}
+		entry.NodeResyncs = report.NewCompletion(resyncs[firstResync:])
 		output.Faults = append(output.Faults, entry)
 	}
 	output.Resync = report.NewDistribution(resyncs)
@@ -193,7 +238,6 @@ func (c *checker) reportFindings(results *findings, output *report.Report) {
 		} else {
 			output.Violations[violation] = count
 		}
-		output.Examples[violation] = c.buildExamples(results.examples[violation])
 	}
 }
 

@@ -106,7 +106,8 @@ func (c *checker) listDetectionLines(subject finding) (lines timelineSource) {
 			}) {
 				continue
 			}
-			if key := (detectionKey{record.Flag, record.Node}); first[key].at == 0 || record.Time < first[key].at {
+			key := detectionKey{record.Flag, record.Node}
+			if known := first[key]; known.at == 0 || record.Time < known.at || record.Time == known.at && c.formatDetection(process, record) < known.text {
 				first[key] = timelineLine{record.Time, c.formatDetection(process, record)}
 			}
 		}
@@ -174,7 +175,7 @@ func (c *checker) listAddressLines(subject finding) []timelineSource {
 		}
 	}
 	for _, reflector := range c.reflectors {
-		for _, accepted := range reflector.getTable().acceptances[subject.vm] {
+		for _, accepted := range reflector.getTable(subject.vm).acceptances[subject.vm] {
 			if !accepted.sender.isReflector || reflector == subject.router {
 				kind := [...]string{"location", "withdrawal"}[accepted.flag&history.FlagWithdrawal]
 				acceptances.addLine(accepted.at, "%s accepted the %s of %s from %s", reflector.Name, kind, formatRack(accepted.rack), accepted.sender.Name)

@@ -74,7 +74,7 @@ func (c *checker) newGapFinding(current gap, at fabric.Instant) finding {
 func (f *findings) addViolation(violation report.Violation, location finding, format string, arguments ...any) {
 	f.counts[violation]++
 	location.rank = int64(location.at)
-	if kept := f.examples[violation]; len(kept) < maxExamples || location.rank < kept[len(kept)-1].rank {
+	if kept := f.examples[violation]; len(kept) < maxExamples || location.rank <= kept[len(kept)-1].rank {
 		location.summary = fmt.Sprintf(format, arguments...)
 		f.examples[violation] = keepLowest(append(kept, location), maxExamples)
 	}
@@ -82,14 +82,17 @@ func (f *findings) addViolation(violation report.Violation, location finding, fo
 
 func (f *findings) addSlowSample(key string, duration time.Duration, location finding, format string, arguments ...any) {
 	location.rank = -int64(duration)
-	if kept := f.slowest[key]; len(kept) < maxSlowSamples || location.rank < kept[len(kept)-1].rank {
+	if kept := f.slowest[key]; len(kept) < maxSlowSamples || location.rank <= kept[len(kept)-1].rank {
 		location.summary = fmt.Sprintf(format, arguments...)
 		f.slowest[key] = keepLowest(append(kept, location), maxSlowSamples)
 	}
 }
 
 func keepLowest(candidates []finding, limit int) []finding {
-	slices.SortStableFunc(candidates, func(a, b finding) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.summary, b.summary)) })
+	slices.SortStableFunc(candidates, func(a, b finding) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.summary, b.summary),
+			cmp.Compare(encodeRouter(a.router), encodeRouter(b.router)), cmp.Compare(a.vm, b.vm), cmp.Compare(a.at, b.at))
+	})
 	return candidates[:min(len(candidates), limit)]
 }
 

@@ -33,7 +33,8 @@ type checkpoint struct {
 
 func (c *checker) parseForwardingLog(r *router) *forwardingLog {
 	result := &forwardingLog{nextHops: make([][]nextHopChange, len(c.links))}
-	clear(result.nextHops) // See parseTable.
+	// Reading a fresh page before writing it costs two page faults and a TLB shootdown.
+	clear(result.nextHops)
 	for _, process := range r.incarnations {
 		digests := map[fabric.VNI]history.Digest{}
 		c.visitCheckedRecords(process, func(record *history.Record) {

@@ -13,7 +13,7 @@ import (
 // lost its memory or, for a reflector, its disk.
 func (c *routerCheck) findEarliestLocationEpoch(source *router, at fabric.Instant) (earliest int) {
 	var previous entry
-	entries := source.getTable().appendEntries(nil, c.vmIndex, c.vm)
+	entries := source.getTable(c.vmIndex).appendEntries(nil, c.vmIndex, c.vm)
 	held := slices.DeleteFunc(slices.Clone(entries[:findEntry(entries, at)+1]), func(current entry) bool {
 		return current.period == nil || current.rack == fabric.NoRack && current.cause == causeJoin
 	})

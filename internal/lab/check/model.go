@@ -39,8 +39,10 @@ type router struct {
 	incarnations []*incarnation
 	// isolations lists the intervals in which a running switch was certainly cut off.
 	isolations []isolation
-	// getTable parses the table history once. Most routers never need to keep theirs.
-	getTable func() *table
+	// loadTable parses the table history once. Most routers never need to keep theirs. A rule calls getTable.
+	loadTable func() *table
+	// requests is nil unless another host checks this router.
+	requests tableRequests
 }
 
 type link struct {

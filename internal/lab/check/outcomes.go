@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type outcome struct {
 	exemptDelay time.Duration
 	// reachedAt is when a move had reached every running switch, with no exemption.
 	reachedAt fabric.Instant
+	// firstReflectorAt and lastReflectorAt are when a move arrived at the reflectors that it could reach, or 0.
+	firstReflectorAt, lastReflectorAt fabric.Instant
 }
 
 func (o *outcome) merge(other outcome) {
@@ -32,6 +35,10 @@ func (o *outcome) merge(other outcome) {
 		o.late, o.lateAt = other.late, other.lateAt
 	}
 	o.lateCount, o.reachedAt = o.lateCount+other.lateCount, max(o.reachedAt, other.reachedAt)
+	if other.firstReflectorAt != 0 {
+		o.firstReflectorAt = min(cmp.Or(o.firstReflectorAt, fabric.Never), other.firstReflectorAt)
+		o.lastReflectorAt = max(o.lastReflectorAt, other.lastReflectorAt)
+	}
 	if other.exempt != nil && (o.exempt == nil || other.exemptDelay > o.exemptDelay || other.exemptDelay == o.exemptDelay && other.exempt.index < o.exempt.index) {
 		o.exempt, o.exemptDelay = other.exempt, other.exemptDelay
 	}
@@ -46,6 +53,7 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 		}
 	}
 	var samples, exempt moveSamples
+	var stages moveStages
 	bySecond := map[int][]float64{}
 	for index, result := range results.moveOutcomes {
 		vm, position := c.findEventLocationEpoch(index)
@@ -74,10 +82,11 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 		location.at, location.router = result.lastAt, result.last
 		results.addSlowSample("move_ms", latency, location, "was last to point to rack %d, %v after the move (join: %t)", move.rack, latency, move.isJoin)
 		samples.add(latency, move.isJoin, isDuringResync)
+		stages.add(vm, move, &result)
 		second := int(c.convertToSeconds(move.start))
 		bySecond[second] = append(bySecond[second], convertToMilliseconds(latency))
 	}
-	output.MoveTimeline = report.NewTimeline(bySecond)
+	output.MoveTimeline, output.MoveStages = report.NewTimeline(bySecond), stages.summarizeSamples()
 	output.Move = report.NewFigure(samples.all, exempt.all)
 	output.MoveDuringResync = report.NewFigure(samples.duringResync, exempt.duringResync)
 	output.MoveWithJoin = report.NewFigure(samples.withJoin, exempt.withJoin)

@@ -125,6 +125,12 @@ func (w *worker) collectReceipts(process *incarnation) (err error) {
 	return err
 }
 
+func (r *rack) sortReceipts() {
+	slices.SortFunc(r.receipts, func(a, b receipt) int {
+		return cmp.Or(cmp.Compare(a.packet, b.packet), cmp.Compare(a.at, b.at), cmp.Compare(a.link, b.link))
+	})
+}
+
 // findReceipts returns the rack's receipts of the packets first to last.
 func (r *rack) findReceipts(first, last int32) []receipt {
 	receipts := r.receipts[sort.Search(len(r.receipts), func(index int) bool { return r.receipts[index].packet >= first }):]
@@ -144,7 +150,6 @@ func (w *worker) checkRack(id fabric.RackID) {
 	if target.isMissing {
 		return
 	}
-	slices.SortFunc(target.receipts, func(a, b receipt) int { return cmp.Or(cmp.Compare(a.packet, b.packet), cmp.Compare(a.at, b.at)) })
 	var broadcastArrivals []fabric.Instant
 	for index, current := range target.receipts {
 		sent := &w.packets[current.packet]

@@ -24,13 +24,13 @@ type routerCheck struct {
 }
 
 func (w *worker) checkRouter(r *router) {
-	if r.isMissing {
+	if r.isMissing || r.requests != nil {
 		return
 	}
 	c := &routerCheck{worker: w, router: r, forwarding: w.parseForwardingLog(r), sourceStates: map[recoverySource]sourceState{}}
 	if r.isReflector || w.keepsSwitchTables.Load() {
 		// The checks of other routers need these tables too.
-		c.table = r.getTable()
+		c.table = r.loadTable()
 	} else {
 		c.table = w.parseTable(r)
 	}
@@ -76,7 +76,9 @@ func (c *routerCheck) checkSegment(s *segment) {
 		c.entries = c.table.appendEntries(c.entries[:0], index, c.vm)
 		c.checkEntries()
 		c.checkFinalEntries()
-		if !c.router.isReflector {
+		if c.router.isReflector {
+			c.timeReflectorMoves()
+		} else {
 			c.checkMoves()
 		}
 	}

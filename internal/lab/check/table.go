@@ -10,8 +10,8 @@ import (
 // table is the history of one router's addresses over all its incarnations, up to its final
 // checkpoint. A change made while the table is not in effect is dated when it takes effect.
 type table struct {
-	// imports holds each tenant segment's periods in order, and is indexed by segment.
-	imports [][]*importPeriod
+	// imports holds each tenant segment's periods in order, by the segment's index.
+	imports map[int][]*importPeriod
 	// end is the time of the final checkpoint.
 	end        fabric.Instant
 	isInEffect bool
@@ -142,7 +142,7 @@ func (period *importPeriod) findChanges(index int32, v *vm, buffer []change) []c
 // includes what r held while it did not serve.
 func (r *router) listLoggedEntries(index int32, v *vm) []entry {
 	entries := []entry{{cause: causeKill}}
-	for _, period := range r.getTable().imports[v.segment.index] {
+	for _, period := range r.getTable(index).imports[v.segment.index] {
 		process := r.incarnations[period.incarnation]
 		if period.isInitial {
 			entries = append(entries, entry{period: period, rack: v.locationEpochs[0].rack})
@@ -173,7 +173,7 @@ func (t *table) getEntryEnd(entries []entry, index int) fabric.Instant {
 
 // getHeldEntry returns what r held for a VM at at.
 func (m *model) getHeldEntry(r *router, index int32, at fabric.Instant) entry {
-	entries := r.getTable().appendEntries(make([]entry, 0, 8), index, &m.vms[index])
+	entries := r.getTable(index).appendEntries(make([]entry, 0, 8), index, &m.vms[index])
 	return entries[findEntry(entries, at)]
 }
 

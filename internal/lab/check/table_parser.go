@@ -25,10 +25,11 @@ type tableParser struct {
 	segment *segment
 }
 
-func (c *checker) parseTable(r *router) *table {
-	result := &table{imports: make([][]*importPeriod, len(c.segments)), end: c.end, disks: make([]diskContent, len(r.incarnations))}
-	// Reading a fresh page before writing it costs two page faults and a TLB shootdown: a fifth of the CPU time of a large check.
-	clear(result.imports)
+func (c *checker) parseTable(r *router) *table { return c.replayTable(r, (*tableParser).parseRecord) }
+
+// replayTable returns the table that results from calling parse for each checked record of r.
+func (c *checker) replayTable(r *router, parse func(*tableParser, *history.Record)) *table {
+	result := &table{imports: map[int][]*importPeriod{}, end: c.end, disks: make([]diskContent, len(r.incarnations))}
 	for index, process := range r.incarnations {
 		parser := tableParser{
 			checker: c, table: result, router: r, process: process, incarnation: int32(index),
@@ -37,7 +38,7 @@ func (c *checker) parseTable(r *router) *table {
 		if index > 0 && c.importsAll(r) {
 			parser.importAllSegments(process.getServingStart())
 		}
-		c.visitCheckedRecords(process, parser.parseRecord)
+		c.visitCheckedRecords(process, func(record *history.Record) { parse(&parser, record) })
 		result.isInEffect = parser.getEffectiveTime(0) == 0
 		if process.end != fabric.Never {
 			parser.closePeriods()
@@ -162,8 +163,8 @@ func (p *tableParser) importAllSegments(at fabric.Instant) {
 
 // closePeriods applies the kill of the process.
 func (p *tableParser) closePeriods() {
-	for _, current := range p.segments {
-		if period := p.table.findOpenPeriod(current); period != nil {
+	for index := range p.table.imports {
+		if period := p.table.findOpenPeriod(p.segments[index]); period != nil {
 			period.end = p.process.end
 		}
 	}

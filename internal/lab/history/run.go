@@ -36,6 +36,7 @@ type Run struct {
 	// CPUCores is the mean number of cores that all processes used during the load.
 	CPUCores  float64          `json:"cpu_cores"`
 	Resources []ResourceSample `json:"resources,omitempty"`
+	Phases    []Phase          `json:"phases,omitempty"`
 	// Checksums is nil except in a saved history.
 	Checksums Checksums `json:"checksums,omitempty"`
 }

@@ -41,6 +41,11 @@ type merger struct {
 
 // Check merges the records of one run and checks them. externalFaultsPath may be empty.
 func Check(records []*Record, externalFaultsPath string) (*report.Report, error) {
+	return checkRecords(records, externalFaultsPath, check.Check)
+}
+
+// checkRecords calls checkInput with the logs of those records that have their data.
+func checkRecords(records []*Record, externalFaultsPath string, checkInput func(*check.Input) (*report.Report, error)) (*report.Report, error) {
 	m, err := newMerger(records)
 	if err != nil {
 		return nil, err
@@ -63,8 +68,8 @@ func Check(records []*Record, externalFaultsPath string) (*report.Report, error)
 	if input.Logs, err = m.decodeLogs(); err != nil {
 		return nil, err
 	}
-	result, err := check.Check(input)
-	if err != nil {
+	result, err := checkInput(input)
+	if result == nil {
 		return nil, err
 	}
 	result.Hosts = hosts
@@ -162,6 +167,10 @@ func (m *merger) mergeRuns() {
 		run.StartedAt = min(run.StartedAt, m.convertInstant(record, record.Run.StartedAt))
 		run.ConvergedAt = max(run.ConvergedAt, m.convertInstant(record, record.Run.ConvergedAt))
 		run.SwitchRSS, run.ReflectorRSS = append(run.SwitchRSS, record.Run.SwitchRSS...), append(run.ReflectorRSS, record.Run.ReflectorRSS...)
+		for _, phase := range record.Run.Phases {
+			phase.Host = record.Host
+			run.Phases = append(run.Phases, phase)
+		}
 		run.CPUCores = math.Round((run.CPUCores+record.Run.CPUCores)*100) / 100
 	}
 	for index := range m.schedule.Faults {
@@ -214,6 +223,9 @@ func (m *merger) decodeLogs() ([]history.Log, error) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for host, record := range m.records {
 		for index, log := range cmp.Or(record, &Record{}).Logs {
+			if log.Data == nil {
+				break
+			}
 			if index == 0 {
 				logs[host] = make([]history.Log, len(record.Logs))
 			}

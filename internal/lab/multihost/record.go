@@ -21,7 +21,7 @@ import (
 const (
 	// RecordExtension ends the name of the one file that each host writes.
 	RecordExtension = ".reduced"
-	recordVersion   = 2
+	recordVersion   = 3
 	// HostsFileCopyCount is the number of hosts that save the hosts file. Copies on all would grow
 	// with the square of their number.
 	HostsFileCopyCount = 32
@@ -106,6 +106,19 @@ func parseRecord(compressed []byte) (*Record, error) {
 	return record, nil
 }
 
+// ReadRecord loads the file that WriteFile saved.
+func ReadRecord(path string) (*Record, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	record, err := parseRecord(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return record, nil
+}
+
 // ReadRecords loads the records in and below each of paths.
 func ReadRecords(paths []string) (records []*Record, err error) {
 	for _, root := range paths {
@@ -113,16 +126,9 @@ func ReadRecords(paths []string) (records []*Record, err error) {
 			if err != nil || entry.IsDir() || !strings.HasSuffix(path, RecordExtension) {
 				return err
 			}
-			data, err := os.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			record, err := parseRecord(data)
-			if err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
+			record, err := ReadRecord(path)
 			records = append(records, record)
-			return nil
+			return err
 		})
 		if err != nil {
 			return nil, err

@@ -53,6 +53,9 @@ type Report struct {
 	ResourceTrends []Trend `json:"resource_trends,omitempty"`
 	// MoveTimeline splits Move by the second in which each move began.
 	MoveTimeline []TimedDistribution `json:"move_timeline,omitempty"`
+	// MoveStages splits Move by the nodes that a move passes.
+	MoveStages []Stage `json:"move_stages_ms,omitempty"`
+	Phases     []Phase `json:"phases,omitempty"`
 }
 
 // TimedDistribution summarizes the samples of one second of the load.
@@ -126,6 +129,9 @@ type Fault struct {
 	Outage           *float64 `json:"outage_ms,omitempty"`
 	BroadcastGap     *float64 `json:"broadcast_gap_ms,omitempty"`
 	Resync           *float64 `json:"resync_s,omitempty"`
+	// NodeResyncs summarizes the restarted nodes, of which LastResynced took Resync.
+	NodeResyncs  *Completion `json:"node_resyncs_s,omitempty"`
+	LastResynced string      `json:"last_resynced,omitempty"`
 	// Recovery and Forwarding count from the undo.
 	Recovery    *float64 `json:"recovery_s,omitempty"`
 	Forwarding  *float64 `json:"forwarding_s,omitempty"`
@@ -175,10 +181,11 @@ func NewDistribution(samples []float64) Distribution {
 		return Distribution{}
 	}
 	sorted := slices.Sorted(slices.Values(samples))
-	getPercentile := func(percent int) float64 {
-		return math.Round(sorted[(len(sorted)*percent+99)/100-1]*1000) / 1000
-	}
-	return Distribution{Count: len(sorted), P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+	return Distribution{Count: len(sorted), P50: getPercentile(sorted, 50), P99: getPercentile(sorted, 99), Max: getPercentile(sorted, 100)}
+}
+
+func getPercentile(sorted []float64, percent int) float64 {
+	return math.Round(sorted[(len(sorted)*percent+99)/100-1]*1000) / 1000
 }
 
 // New returns a Report in which every violation counter is present and zero.

@@ -33,7 +33,7 @@ var promises = []Promise{
 func (report *Report) FormatVerdict() string {
 	lines := append(report.formatExamples(), report.formatFigures()...)
 	lines = append(lines, formatTrends(report.ResourceTrends)...)
-	lines = append(append(lines, report.Hosts.formatFigures()...), "")
+	lines = slices.Concat(lines, report.Hosts.formatFigures(), report.formatPhases(), []string{""})
 	for _, promise := range promises {
 		var counters []string
 		for _, violation := range promise.Violations {

@@ -25,6 +25,7 @@ import (
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/faults"
+	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -65,6 +66,8 @@ type lab struct {
 	// storePath is on a real disk, so that fsync has its real cost.
 	storePath string
 	members   []member
+	// phases holds those that have ended.
+	phases []history.Phase
 	// diskWork tracks the goroutines that prepare the disks of killed nodes.
 	diskWork sync.WaitGroup
 	// stopNodes is idempotent.
@@ -79,6 +82,8 @@ type member struct {
 	client control.NodeClient
 	// current is the most recent process, or nil before the first start.
 	current atomic.Pointer[machine.Process]
+	// earlierCPUTime is that of the processes before current, in nanoseconds.
+	earlierCPUTime atomic.Int64
 	// addressCount is the size of the node's table before the load.
 	addressCount int
 	// Only the goroutine that injects faults uses the remaining fields.
@@ -257,7 +262,11 @@ func (instance *lab) startNode(id topology.NodeID) error {
 	if err != nil {
 		return err
 	}
-	instance.members[id].current.Store(child)
+	previous := instance.members[id].current.Swap(child)
+	if previous != nil {
+		used, _ := readUsage(previous)
+		instance.members[id].earlierCPUTime.Add(int64(used.cpuTime))
+	}
 	return nil
 }
 

@@ -86,7 +86,7 @@ func (instance *lab) executePlan(ctx context.Context, schedule *plan.Plan, run *
 	if err := instance.converge(ctx); err != nil {
 		return err
 	}
-	run.ConvergedAt = driver.Now()
+	run.ConvergedAt, run.Phases = driver.Now(), instance.phases
 	if err := instance.snapshotStores(ctx, instance.filterLocal(listOldDisks(schedule))); err != nil {
 		return err
 	}
@@ -124,9 +124,12 @@ func (instance *lab) executeLoad(ctx context.Context, schedule *plan.Plan, run *
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return instance.executeFaults(groupContext, schedule, run) })
 	group.Go(func() error {
+		timer := instance.startPhase("load")
 		if err := meter.sampleLoad(groupContext, run); err != nil {
 			return err
 		}
+		timer.finishHost()
+		run.Phases = append(run.Phases, timer.Phase)
 		instance.printProgress("load ended; the final checkpoint is in %.0f s", (schedule.End - schedule.LoadEnd).Seconds())
 		return sleepUntil(groupContext, run.LoadStart.Add(schedule.End))
 	})

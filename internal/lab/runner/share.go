@@ -49,19 +49,26 @@ type share struct {
 	isResumed bool
 }
 
-func loadShare(ctx context.Context, source *scenario.Scenario, options HostOptions) (*share, error) {
-	data, err := config.ReadInputFile(options.HostsPath)
+// loadHostsFile sets file, self and addresses, and returns the content of the file.
+func (host *share) loadHostsFile(ctx context.Context, siteCount int) ([]byte, error) {
+	data, err := config.ReadInputFile(host.HostsPath)
 	if err != nil {
 		return nil, err
 	}
-	host := &share{HostOptions: options}
-	if host.file, err = multihost.Parse(options.HostsPath, data, source.Topology.Sites); err != nil {
+	if host.file, err = multihost.Parse(host.HostsPath, data, siteCount); err != nil {
 		return nil, err
 	}
-	if host.self = host.file.FindHost(options.Name); host.self < 0 {
-		return nil, fmt.Errorf("%s has no host %q", options.HostsPath, options.Name)
+	if host.self = host.file.FindHost(host.Name); host.self < 0 {
+		return nil, fmt.Errorf("%s has no host %q", host.HostsPath, host.Name)
 	}
-	if host.addresses, err = host.file.ResolveAddresses(ctx); err != nil {
+	host.addresses, err = host.file.ResolveAddresses(ctx)
+	return data, err
+}
+
+func loadShare(ctx context.Context, source *scenario.Scenario, options HostOptions) (*share, error) {
+	host := &share{HostOptions: options}
+	data, err := host.loadHostsFile(ctx, source.Topology.Sites)
+	if err != nil {
 		return nil, err
 	}
 	scenarioText, err := source.Marshal()

@@ -33,6 +33,8 @@ func getCallLimit() int { return max(1, runtime.NumCPU()/4) }
 
 // stage is one condition that startup waits for.
 type stage struct {
+	// timer is that of the phase that the stage ends.
+	timer       *phaseTimer
 	description string
 	nodes       []topology.NodeID
 	isReady     func(topology.NodeID, *api.Status) bool
@@ -46,17 +48,19 @@ func (instance *lab) converge(ctx context.Context) error {
 	reflectors, switches, hosts := instance.listLocalIDs(layout.Reflectors), instance.listLocalIDs(layout.Switches), instance.listLocalIDs(layout.RackHosts)
 	instance.printProgress("starting %d reflectors, %d switches and %d rack processes (%d racks, %d VMs)",
 		len(reflectors), len(switches), len(hosts), len(layout.Racks), len(layout.VMs))
-	for _, nodes := range [][]topology.NodeID{reflectors, switches, hosts} {
+	for index, nodes := range [][]topology.NodeID{reflectors, switches, hosts} {
+		timer := instance.startPhase([...]string{"start_reflectors", "start_switches", "start_racks"}[index])
 		err := instance.forEachNode(ctx, nodes, machine.ForkThreadCount, func(_ context.Context, id topology.NodeID) error { return instance.startNode(id) })
 		if err == nil {
-			err = instance.waitForStage(ctx, stage{description: "nodes answer", nodes: nodes, isReady: func(topology.NodeID, *api.Status) bool { return true }})
+			err = instance.waitForStage(ctx, stage{timer: timer, description: "nodes answer", nodes: nodes, isReady: func(topology.NodeID, *api.Status) bool { return true }})
 		}
 		if err != nil {
 			return err
 		}
 	}
 	isSettled := func(_ topology.NodeID, status *api.Status) bool { return status.IsSettled }
-	if err := instance.waitForStage(ctx, stage{description: "nodes have their sessions and links up", nodes: instance.listLocalIDs(layout.Nodes), isReady: isSettled}); err != nil {
+	sessions := stage{timer: instance.startPhase("sessions"), description: "nodes have their sessions and links up", nodes: instance.listLocalIDs(layout.Nodes), isReady: isSettled}
+	if err := instance.waitForStage(ctx, sessions); err != nil {
 		return err
 	}
 	announce := func(ctx context.Context) error {
@@ -82,11 +86,12 @@ func (instance *lab) converge(ctx context.Context) error {
 		lastCount = status.AddressCount
 		return isConstant && lastCount > 0
 	}
-	for _, next := range []stage{
+	for index, next := range []stage{
 		{description: "rack processes have announced their VMs", nodes: slices.Concat(reflectors[:min(1, len(reflectors))], hosts), isReady: isAnnounced},
 		{description: "reflectors hold every address", nodes: reflectors, isReady: hasAddresses, retry: announce},
 		{description: "nodes are settled", nodes: slices.Concat(switches, hosts, reflectors), isReady: isComplete},
 	} {
+		next.timer = instance.startPhase([...]string{"announcement", "reflector_tables", "synchronization"}[index])
 		if err := instance.waitForStage(ctx, next); err != nil {
 			return err
 		}
@@ -115,8 +120,16 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 		if err != nil {
 			return err
 		}
-		pending = slices.DeleteFunc(pending, func(id topology.NodeID) bool { return failures[id] == nil && current.isReady(id, &statuses[id]) })
+		pending = slices.DeleteFunc(pending, func(id topology.NodeID) bool {
+			isReady := failures[id] == nil && current.isReady(id, &statuses[id])
+			if isReady {
+				current.timer.finishNode(instance.Topology.Nodes[id].Name)
+			}
+			return isReady
+		})
 		if len(pending) == 0 {
+			current.timer.finishHost()
+			defer instance.recordPhase(current.timer)
 			return instance.waitForHosts(ctx, current.retry)
 		}
 		missingCount := len(pending)
