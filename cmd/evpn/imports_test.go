@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"codec/bgp", "core/tuning", "core/release", "core/testtier"},
 	{"core/node", "sys/pressure", "config"},
 	protocolPackages,
-	{"sys/driver", "sys/store", "sys/mtls", "sys/seal", "sys/pki", "sys/tap", "sys/carrier", "sys/atomicfile", "sys/backup"},
+	{"sys/inherit", "sys/driver", "sys/store", "sys/mtls", "sys/seal", "sys/pki", "sys/tap", "sys/carrier", "sys/atomicfile", "sys/backup"},
 	{"admin"},
 	{"agent"},
 	{"daemon"},

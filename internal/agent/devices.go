@@ -71,4 +71,9 @@ func (device tapDevice) Watch(reader driver.DeviceReader) error {
 	return device.driver.WatchDevice(device.Descriptor, reader)
 }
 
+func (device tapDevice) Close() {
+	device.Offer()
+	device.Device.Close()
+}
+
 func (device tapDevice) Unwatch() { device.driver.UnwatchDevice(device.Descriptor) }

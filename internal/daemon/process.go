@@ -42,6 +42,8 @@ type process struct {
 	md5Keys []driver.MD5Key
 	// checkNextStart is nil in the rack process of a lab.
 	checkNextStart func() error
+	// beginHandover precedes the stop for a restart. It is nil unless the process has VM ports.
+	beginHandover func(context.Context)
 	// tls and credentials are nil without TLS. A rack process has only credentials.
 	tls         *mtls.Layer
 	credentials *pki.Credentials

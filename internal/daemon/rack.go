@@ -14,10 +14,14 @@ import (
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/inherit"
 )
 
 // RunRackHost runs a process that hosts racks until ctx is canceled.
 func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Logger) (err error) {
+	if err := inherit.Receive(getHandoverScope(settings.Listen)); err != nil {
+		return err
+	}
 	process, err := runner.openProcess(settings.Process, api.RoleRack, config.Router{}, logger)
 	if err != nil {
 		return err
@@ -37,8 +41,10 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 			return err
 		}
 		defer stopAgent()
+		offerLinks := process.resumeLinks(host)
 		defer process.startCarrierWatch(host)()
-		return process.runMachine(ctx, host, LocalInputs{})
+		err = process.runMachine(ctx, host, LocalInputs{})
+		return errors.Join(err, offerLinks())
 	}
 
 	machine, host, inputs, err := process.lab.NewRackMachine(settings, process.getEnvironment())

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"syscall"
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/sys/inherit"
 )
 
 // ErrRestart is in the result of a node that has stopped for api.RestartProcess. The caller then calls Reexecute.
@@ -36,6 +36,9 @@ func (process *process) handleRestart(stop context.CancelCauseFunc) {
 				return api.Empty{}, fmt.Errorf("not restarting with %s: %w", process.settings.Path, err)
 			}
 		}
+		if process.beginHandover != nil {
+			process.beginHandover(ctx)
+		}
 		stop(ErrRestart)
 		return api.Empty{}, nil
 	})
@@ -46,7 +49,7 @@ func (process *process) handleRestart(stop context.CancelCauseFunc) {
 func Reexecute() error {
 	path, err := exec.LookPath(os.Args[0])
 	if err == nil {
-		err = syscall.Exec(path, os.Args, os.Environ())
+		err = inherit.Exec(path, os.Args)
 	}
 	return fmt.Errorf("restart %s: %w", os.Args[0], err)
 }

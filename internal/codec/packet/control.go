@@ -62,7 +62,7 @@ const (
 // Ack is a switch's answer to an announcement.
 type Ack struct {
 	fabric.Key
-	// Sequence is the sequence number that was announced, or Last-seen stamp.Announcement of an unmanaged VM.
+	// Sequence is the sequence number that was announced, or LastSeen.Announcement of an unmanaged VM.
 	Sequence fabric.Sequence
 	// WinningSequence is the sequence number of the record that the fabric holds.
 	WinningSequence fabric.Sequence

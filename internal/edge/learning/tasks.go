@@ -63,7 +63,7 @@ type task struct {
 	// knownAt is a fabric time by which the table had knownSequence.
 	knownSequence fabric.Sequence
 	knownAt       fabric.Timestamp
-	// announcement is packet.Last-seen stamp.Announcement of the VM's last frame.
+	// announcement is packet.LastSeen.Announcement of the VM's last frame.
 	announcement uint32
 	// isAcknowledged means that the advertisement waits only for the join, whose table tells whether it has won.
 	isAcknowledged bool

@@ -42,7 +42,7 @@ type Set struct {
 	// unscanned holds the links of list from maxScannedLinks on.
 	unscanned map[fabric.RackID]*Link
 	isDrained bool
-	// epoch is packet.Last-seen stamp.Epoch.
+	// epoch is packet.LastSeen.Epoch.
 	epoch uint32
 	// nextLeaseRequestAt is when the flood leases of all links are next requested.
 	nextLeaseRequestAt fabric.Instant

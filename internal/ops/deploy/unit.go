@@ -29,7 +29,7 @@ ExecStart=%[4]s %[1]s --config %[5]s
 ExecStartPost=-%[4]s deploy ready --admin %[6]s --pid ${MAINPID} --timeout 60s
 TimeoutStartSec=90
 Restart=always
-RestartSec=1
+RestartSec=100ms
 %[7]s
 LimitNOFILE=65536
 AmbientCapabilities=%[8]s

@@ -8,6 +8,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/sys/inherit"
 )
 
 const (
@@ -84,6 +85,9 @@ func openBoundSocket(socketType int, options []socketOption, local fabric.Endpoi
 }
 
 func openDatagramSocket(local fabric.Endpoint) (int, error) {
+	if socket, isInherited := inherit.TakeDescriptor(getSocketName(local)); isInherited {
+		return socket, nil
+	}
 	socket, err := openBoundSocket(unix.SOCK_DGRAM, datagramOptions, local)
 	if err != nil {
 		return noDescriptor, fmt.Errorf("bind UDP %s: %w", local, err)

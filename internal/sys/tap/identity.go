@@ -146,7 +146,7 @@ func RecoverIdentity(location Location, mac fabric.MAC) (Identity, error) {
 			return description.Identity, nil
 		}
 		if err == nil {
-			err = checkUsedUplink(handle, description.Identity.Index)
+			err = checkUsedUplink(description.Identity.Index)
 		}
 		return description.Identity, err
 	})
@@ -159,13 +159,13 @@ func RecoverIdentity(location Location, mac fabric.MAC) (Identity, error) {
 // checkUsedUplink returns ErrOtherDevice unless the TAP device with index is an uplink that has had carrier. An uplink,
 // such as a port of a bridge, has no IP address, and its guest may be in another namespace. A device that has been
 // created again has had no carrier, unless it was attached since; the file of that VM is then newer, and opens it first.
-func checkUsedUplink(handle *netlink.Handle, index int) error {
-	addresses, err := handle.AddrList(newLink(index), netlink.FAMILY_ALL)
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+func checkUsedUplink(index int) error {
+	address, err := findRoutableAddress(index)
+	if err != nil {
 		return err
 	}
 	carrierUpCount, err := readCarrierUpCount(index)
-	if err == nil && (carrierUpCount == 0 || slices.ContainsFunc(addresses, func(address netlink.Addr) bool { return !address.IP.IsLinkLocalUnicast() })) {
+	if err == nil && (carrierUpCount == 0 || address.IsValid()) {
 		return ErrOtherDevice
 	}
 	return err

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/google/nftables"
@@ -31,32 +31,25 @@ const (
 
 var dropComment = userdata.AppendString(nil, userdata.TypeComment, "frames of a guest are not for this host")
 
-// ruleCheck is a successful check of the rules in the network namespace with namespaceCookie.
-type ruleCheck struct {
-	namespaceCookie uint64
-	checkedAt       time.Time
-}
-
-// lastRuleCheck suffices because a host usually has all of its interfaces in one network namespace.
-var lastRuleCheck atomic.Pointer[ruleCheck]
-
 // hostFirewall has the rules of the network namespace in which it was opened.
 type hostFirewall struct {
 	// connection is nil on a kernel without NETLINK_NETFILTER.
 	connection *nftables.Conn
-	// namespaceCookie is that of Identity, so it may be zero.
-	namespaceCookie uint64
+	// mutex guards the batch of connection, and the fields below.
+	mutex sync.Mutex
+	// checkedAt is the time of the last successful check.
+	checkedAt time.Time
 	// verifiedGeneration is the last generation of the ruleset that had the rules, or 0. Reading it costs less than reading them.
 	verifiedGeneration uint32
 }
 
 // openHostFirewall runs in the network namespace.
-func openHostFirewall(namespaceCookie uint64) (hostFirewall, error) {
+func openHostFirewall() (*hostFirewall, error) {
 	connection, err := nftables.New(nftables.AsLasting())
 	if errors.Is(err, unix.EPROTONOSUPPORT) {
-		return hostFirewall{}, nil
+		return &hostFirewall{}, nil
 	}
-	return hostFirewall{connection: connection, namespaceCookie: namespaceCookie}, err
+	return &hostFirewall{connection: connection}, err
 }
 
 func (firewall *hostFirewall) close() {
@@ -67,8 +60,10 @@ func (firewall *hostFirewall) close() {
 
 // repairRulesIfDue is repairRules, unless that has just succeeded for any interface of the network namespace.
 func (firewall *hostFirewall) repairRulesIfDue() error {
-	last := lastRuleCheck.Load()
-	if last != nil && firewall.namespaceCookie != 0 && last.namespaceCookie == firewall.namespaceCookie && time.Since(last.checkedAt) < ruleCheckInterval {
+	firewall.mutex.Lock()
+	checkedAt := firewall.checkedAt
+	firewall.mutex.Unlock()
+	if time.Since(checkedAt) < ruleCheckInterval {
 		return nil
 	}
 	return firewall.repairRules()
@@ -79,13 +74,14 @@ func (firewall *hostFirewall) repairRules() error {
 	if firewall.connection == nil {
 		return errors.New("the kernel has no netfilter")
 	}
+	firewall.mutex.Lock()
+	defer firewall.mutex.Unlock()
 	generation, err := firewall.connection.GetGen()
 	if err == nil && generation.ID != firewall.verifiedGeneration {
 		err = errors.Join(firewall.repairChain(nftables.TableFamilyINet, nftables.ChainHookPrerouting), firewall.repairChain(nftables.TableFamilyARP, nftables.ChainHookRef(arpInputHook)))
 	}
 	if err == nil {
-		firewall.verifiedGeneration = generation.ID
-		lastRuleCheck.Store(&ruleCheck{firewall.namespaceCookie, time.Now()})
+		firewall.verifiedGeneration, firewall.checkedAt = generation.ID, time.Now()
 	}
 	return err
 }

@@ -29,9 +29,8 @@ const (
 
 // redirection is the state of a Device with Location.IsInterface.
 type redirection struct {
-	// handle and firewall are bound to the network namespace of guestIndex, the hypervisor's interface, and of ownIndex, the second device.
-	handle               *netlink.Handle
-	firewall             hostFirewall
+	// The sockets are bound to the network namespace of guestIndex, the hypervisor's interface, and of ownIndex, the second device.
+	*namespaceSockets
 	guestIndex, ownIndex int
 	// wasRedirected and wasUp describe the interface before Open.
 	wasRedirected, wasUp bool
@@ -43,19 +42,14 @@ func getOwnName(guestIndex int) string { return fmt.Sprint(ownNamePrefix, guestI
 
 // openRedirection runs in the network namespace of the interface with identity, and changes nothing.
 func openRedirection(identity Identity) (*redirection, error) {
-	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	sockets, err := acquireSockets(identity.NamespaceInode)
 	if err != nil {
 		return nil, err
 	}
-	opened := &redirection{handle: handle, guestIndex: identity.Index}
-	if err = handle.SetSocketTimeout(netlinkTimeout); err == nil {
-		err = opened.readFormerState()
-	}
-	if err == nil {
-		opened.firewall, err = openHostFirewall(identity.NamespaceCookie)
-	}
+	opened := &redirection{namespaceSockets: sockets, guestIndex: identity.Index}
+	err = opened.readFormerState()
 	if err != nil {
-		opened.close()
+		opened.release()
 		return nil, err
 	}
 	return opened, nil
@@ -81,7 +75,7 @@ func removeFormerRedirection(identity Identity) error {
 	if err != nil {
 		return err
 	}
-	defer former.close()
+	defer former.release()
 	if !former.wasRedirected {
 		return nil
 	}
@@ -96,7 +90,7 @@ func (device *Device) openInterface() error {
 	}
 	defer func() {
 		if device.redirection == nil {
-			opened.close()
+			opened.release()
 		}
 	}()
 	handle := opened.handle
@@ -104,7 +98,7 @@ func (device *Device) openInterface() error {
 	if err != nil {
 		return err
 	}
-	if err := checkGuestLink(handle, guest); err != nil {
+	if err := checkGuestLink(guest); err != nil {
 		return err
 	}
 	// The name makes a second use of the interface fail, also in another process.
@@ -122,7 +116,7 @@ func (device *Device) openInterface() error {
 }
 
 // checkGuestLink refuses an interface that the host uses itself. The redirection would take all of its input.
-func checkGuestLink(handle *netlink.Handle, guest netlink.Link) error {
+func checkGuestLink(guest netlink.Link) error {
 	tuntap, isTuntap := guest.(*netlink.Tuntap)
 	index, hasPrefix := strings.CutPrefix(guest.Attrs().Name, ownNamePrefix)
 	switch _, indexErr := strconv.Atoi(index); {
@@ -133,17 +127,11 @@ func checkGuestLink(handle *netlink.Handle, guest netlink.Link) error {
 	case guest.Attrs().MasterIndex != 0:
 		return errors.New("it is a member of a bridge or bond, expected an interface that only the guest uses")
 	}
-	addresses, err := handle.AddrList(guest, netlink.FAMILY_ALL)
-	// A concurrent change of any interface interrupts the list.
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
-		return err
+	address, err := findRoutableAddress(guest.Attrs().Index)
+	if address.IsValid() {
+		return fmt.Errorf("it has the address %v, expected the host's end of the guest's link, without one", address)
 	}
-	for _, address := range addresses {
-		if !address.IP.IsLinkLocalUnicast() {
-			return fmt.Errorf("it has the address %v, expected the host's end of the guest's link, without one", address.IP)
-		}
-	}
-	return nil
+	return err
 }
 
 func (device *Device) connectLinks(guest netlink.Link) error {
@@ -153,14 +141,20 @@ func (device *Device) connectLinks(guest netlink.Link) error {
 		return err
 	}
 	device.redirection.ownIndex = own.Attrs().Index
-	// This keeps the host's IPv6 silent on the device. It fails only on a host without IPv6.
-	_ = handle.LinkSetIP6AddrGenMode(own, addressGenerationNone)
+	var mtuErr error
+	if own.Attrs().Flags&net.FlagUp == 0 {
+		// This keeps the host's IPv6 silent on the device. It fails only on a host without IPv6.
+		_ = handle.LinkSetIP6AddrGenMode(own, addressGenerationNone)
+	}
+	if own.Attrs().MTU != guest.Attrs().MTU {
+		mtuErr = handle.LinkSetMTU(own, guest.Attrs().MTU)
+	}
 	// Any user could open a persistent device that has no owner.
 	if err := errors.Join(unix.IoctlSetInt(device.Descriptor, unix.TUNSETOWNER, os.Geteuid()), unix.IoctlSetInt(device.Descriptor, unix.TUNSETPERSIST, 1),
-		handle.LinkSetMTU(own, guest.Attrs().MTU)); err != nil {
+		mtuErr); err != nil {
 		return fmt.Errorf("set up %s: %w", device.name, err)
 	}
-	if err := device.redirection.repair(); err != nil {
+	if err := device.redirection.repairLinks(guest, own); err != nil || guest.Attrs().Flags&net.FlagUp != 0 {
 		return err
 	}
 	return handle.LinkSetUp(guest)
@@ -189,7 +183,11 @@ func (redirection *redirection) repair() error {
 	if err != nil {
 		return fmt.Errorf("find %s: %w", getOwnName(redirection.guestIndex), err)
 	}
-	firewallErr := redirection.firewall.repairRulesIfDue()
+	return redirection.repairLinks(guest, own)
+}
+
+func (redirection *redirection) repairLinks(guest, own netlink.Link) error {
+	handle, firewallErr := redirection.handle, redirection.firewall.repairRulesIfDue()
 	if err := errors.Join(redirectInput(handle, own, redirection.guestIndex, firewallErr), redirectInput(handle, guest, redirection.ownIndex, firewallErr)); err != nil {
 		return err
 	}
@@ -235,11 +233,6 @@ func (redirection *redirection) remove() {
 	_ = redirection.handle.FilterDel(newFilter(redirection.guestIndex, filterPriority))
 	removeMacvlan(redirection.handle, redirection.guestIndex)
 	_ = redirection.handle.LinkSetGroup(newLink(redirection.guestIndex), redirection.formerGroup)
-}
-
-func (redirection *redirection) close() {
-	redirection.handle.Close()
-	redirection.firewall.close()
 }
 
 func newLink(index int) netlink.Link {

@@ -35,6 +35,9 @@ func Open(location Location, expected Identity) (*Device, error) {
 		if err := device.checkIdentity(); err != nil {
 			return nil, err
 		}
+		if device.takeInherited() {
+			return device, nil
+		}
 		if location.IsInterface {
 			return device, device.openInterface()
 		}
@@ -134,7 +137,7 @@ func (device *Device) Verify() error {
 func (device *Device) Close() {
 	_ = unix.Close(device.Descriptor) // Linux releases the descriptor in every case.
 	if device.redirection != nil {
-		device.redirection.close()
+		device.redirection.release()
 	}
 }
 

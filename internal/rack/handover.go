@@ -1,0 +1,91 @@
+package rack
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/link/bfd"
+)
+
+// A planned restart keeps the links up: the switches wait, and the next program continues their BFD sessions.
+// It restores and announces the VMs as after any other restart (journal/rack-handover.md).
+
+// handoverTimeout is how much longer the switches wait for a rack process that has begun a handover.
+const handoverTimeout = 5 * time.Second
+
+// Handover is the state of the links of a Host. Its instants are valid until the machine reboots.
+type Handover struct {
+	ExportedAt fabric.Instant `json:"exported_at"`
+	Racks      []RackHandover `json:"racks"`
+}
+
+// RackHandover has the links of one rack that were up.
+type RackHandover struct {
+	ID         fabric.RackID    `json:"id"`
+	FabricTime fabric.Timestamp `json:"fabric_time"`
+	Links      []LinkHandover   `json:"links"`
+}
+
+// LinkHandover has the BFD session and the token of one link.
+type LinkHandover struct {
+	Peer       config.Peer      `json:"peer"`
+	Number     int              `json:"number"`
+	Session    bfd.Handover     `json:"session"`
+	TokenEpoch uint32           `json:"token_epoch"`
+	TokenTime  fabric.Timestamp `json:"token_time"`
+}
+
+// BeginHandover asks the switches to wait for handoverTimeout, in this and in every later BFD packet.
+func (host *Host) BeginHandover(now fabric.Instant) {
+	host.lag.requestedGrace = handoverTimeout
+	for index := range host.racks {
+		links := host.racks[index].links
+		for linkIndex := range links {
+			links[linkIndex].session.RequestFinal()
+		}
+	}
+	host.lag.linksDueAt = now
+}
+
+// ExportHandover follows the last input of a Host.
+func (host *Host) ExportHandover(now fabric.Instant) Handover {
+	handover := Handover{ExportedAt: now}
+	for index := range host.racks {
+		rack := &host.racks[index]
+		exported := RackHandover{ID: rack.id, FabricTime: rack.holdover.Read(now)}
+		for linkIndex := range rack.links {
+			if link := &rack.links[linkIndex]; link.session.IsUp() {
+				exported.Links = append(exported.Links, LinkHandover{link.peer, link.number, link.session.GetHandover(), link.token.epoch, link.token.clock.Read(now)})
+			}
+		}
+		handover.Racks = append(handover.Racks, exported)
+	}
+	return handover
+}
+
+// ResumeHandover follows the restoration of the VMs, and precedes any input. A link whose configuration has changed starts down.
+func (host *Host) ResumeHandover(now fabric.Instant, handover Handover) {
+	if now.Sub(handover.ExportedAt) >= handoverTimeout {
+		return
+	}
+	for _, exported := range handover.Racks {
+		rack := host.racksByID[exported.ID]
+		if rack == nil {
+			continue
+		}
+		rack.holdover.Add(handover.ExportedAt, exported.FabricTime)
+		for _, saved := range exported.Links {
+			index := slices.IndexFunc(rack.links, func(candidate link) bool { return candidate.peer == saved.Peer && candidate.number == saved.Number })
+			if index < 0 {
+				continue
+			}
+			link := &rack.links[index]
+			link.token.epoch = saved.TokenEpoch
+			link.token.clock.Add(handover.ExportedAt, saved.TokenTime)
+			link.heardAt, link.hasRestarted, link.peerDiscriminator = now, true, saved.Session.RemoteDiscriminator
+			host.lag.applyTransition(now, rack, link, link.session.Resume(now, saved.Session))
+		}
+	}
+}

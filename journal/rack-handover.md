@@ -1,0 +1,35 @@
+# A rack process restarts without loss
+
+A restart of a rack process lost its guests' frames for 2 s with 600 ports, and for 25 s with 2,000. `evpn restart` already replaced the program by `execve`, but closed everything first.
+
+## Options
+
+| option | result |
+|---|---|
+| Start a second process, and pass the descriptors over a Unix socket while the first still forwards | Not built. Two processes would own the VM store and the same BFD sessions for a while, and systemd's main PID would change |
+| Keep only the descriptors across `execve` | Not built alone. Frames wait in the kernel, but the new program's BFD starts Down, so each switch withdraws the link and drops what arrives until the handshake ends |
+| Keep the descriptors and the BFD sessions | Chosen |
+| Pass all of the rack's state | Not built. It would be a second way to restore a VM, beside the store that a crash needs anyway |
+
+The old program advertises a longer BFD interval, so the switches wait for 5 s. The new one restores its VMs from the store, as after a crash, and then treats each inherited link as one that has just come up at a
+restarted switch. So it announces every VM, and no rule of the switches changes. It also inherits fabric time and each link's token, because a switch whose link did not flap repeats those only every 20 s.
+
+A binary of another session version would keep the sockets open without using them, and then fail to bind. So the handover needs an equal version. If the one BFD packet is lost, the restart is an ordinary one.
+
+## Measurements
+
+2,000 idle veth ports, 1,000 pings at 4 ms in each direction, on 4 cores of a busy host whose other tests also took the kernel's RTNL lock.
+
+| | restart: longest gap | pings that arrive | crash: longest gap |
+|---|---|---|---|
+| 0.3, from an earlier report | 24 to 29 s | | |
+| descriptors and sessions inherited; the address dump filtered by interface | 3.8 to 4.6 s | 789 to 1,000 | 19.9 s |
+| an inherited device is not set up again; one pair of netlink sockets per namespace | 0.53 and 0.59 s | 1,000 | 7.3 s |
+
+The quadratic cost was `netlink.AddrList`, which dumps every address of the namespace and filters afterwards. The kernel filters only under `NETLINK_GET_STRICT_CHK`.
+What remained was 1.9 ms per port for some 16 netlink requests, and at 4 s the kernel's queues overflowed. A device that the previous program had in use needs none of them: the check of each second follows anyway.
+
+## What is missed
+
+The goal for a crash was 1.5 s. With shared netlink sockets, the dying process still needed 3.5 to 4.9 s to exit, which I attribute to the close of 2,000 TAP descriptors, each under the RTNL lock. Nothing can start before that, because it holds the ports. The start then took 3.8 to 5.5 s, because it checks each redirection.
+The way out is to keep a duplicate of each descriptor in another process, such as systemd's descriptor store. That was not built, because no test here runs under a real systemd.
