@@ -149,3 +149,12 @@ func (version SessionVersion) CheckRestart(subject string, next SessionVersion) 
 
 // unreportedSessionVersion is that of 0.2 and 0.3, which report none.
 const unreportedSessionVersion SessionVersion = 3
+
+// CountReachableSwitches returns the number of switches that a reflector hears, also through its mesh.
+func (status *Status) CountReachableSwitches() int {
+	var detail struct {
+		SwitchCount int `json:"reachable_switches"`
+	}
+	_ = json.Unmarshal(status.Detail, &detail) // A status without the field counts as zero.
+	return detail.SwitchCount
+}

@@ -97,7 +97,15 @@ func (client *Client) Post(ctx context.Context, path string, request any) ([]byt
 }
 
 // copyResponse is Post for a body of any size, which it writes to output.
-func (client *Client) copyResponse(ctx context.Context, path string, request any, output io.Writer) (err error) {
+func (client *Client) copyResponse(ctx context.Context, path string, request any, output io.Writer) error {
+	return client.readResponse(ctx, path, request, func(body io.Reader) error {
+		_, err := io.Copy(output, body)
+		return err
+	})
+}
+
+// readResponse sends request as JSON to path, and calls read with the body of a successful response.
+func (client *Client) readResponse(ctx context.Context, path string, request any, read func(io.Reader) error) (err error) {
 	defer func() {
 		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 			err = urlError.Err
@@ -128,8 +136,7 @@ func (client *Client) copyResponse(ctx context.Context, path string, request any
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		_, err = io.Copy(output, response.Body)
-		return err
+		return read(response.Body)
 	}
 	return readError(response)
 }

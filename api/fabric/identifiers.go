@@ -75,10 +75,12 @@ func DecodeMAC(data []byte) MAC {
 	return MAC(binary.BigEndian.Uint16(data))<<32 | MAC(binary.BigEndian.Uint32(data[2:]))
 }
 
+var macSeparators = strings.NewReplacer("-", ":", ".", ":", " ", ":")
+
 // ParseMAC accepts 12 hexadecimal digits in either letter case, bare or in the colon, hyphen or
 // dot notation, including octets without a leading zero as macOS prints them.
 func ParseMAC(text string) (MAC, error) {
-	groups := strings.Split(strings.NewReplacer("-", ":", ".", ":", " ", ":").Replace(strings.TrimSpace(text)), ":")
+	groups := strings.Split(macSeparators.Replace(strings.TrimSpace(text)), ":")
 	digits := ""
 	for _, group := range groups {
 		if len(groups) == 6 && len(group) == 1 {
@@ -117,7 +119,11 @@ func (mac *MAC) UnmarshalText(text []byte) (err error) {
 }
 
 func formatOctets(octets []byte) string {
-	return strings.ReplaceAll(fmt.Sprintf("% x", octets), " ", ":")
+	text := make([]byte, 0, 32)
+	for index := range octets {
+		text = append(hex.AppendEncode(text, octets[index:index+1]), ':')
+	}
+	return string(text[:len(text)-1])
 }
 
 // IPv4 is an IPv4 address as an integer. Zero means none.

@@ -38,11 +38,11 @@ type responseOutput struct {
 
 func (output *responseOutput) Write(data []byte) (int, error) {
 	output.isStarted = true
-	// A client that has stopped reading would prevent every later backup.
+	// A client that has stopped reading would prevent every later backup, or hold a stream.
 	controller := http.NewResponseController(output.writer)
 	if err := controller.SetWriteDeadline(time.Now().Add(readTimeout)); err != nil {
 		return 0, err
 	}
 	count, err := output.writer.Write(data)
-	return count, errors.Join(err, controller.SetWriteDeadline(time.Time{}))
+	return count, errors.Join(err, controller.Flush(), controller.SetWriteDeadline(time.Time{}))
 }

@@ -33,6 +33,9 @@ type Server struct {
 	socketPath string
 	logger     *slog.Logger
 	stopSocket func() error
+	// stopping ends with FinishRequests, and every stream with it.
+	stopping   context.Context
+	endStreams context.CancelFunc
 	// started holds the server of each listener.
 	started []*http.Server
 }
@@ -44,6 +47,7 @@ func NewServer(logger *slog.Logger) *Server {
 		IdleTimeout:       readTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}}
+	server.stopping, server.endStreams = context.WithCancel(context.Background())
 	server.http.Handler = http.HandlerFunc(server.serveOperation)
 	return server
 }
@@ -73,7 +77,7 @@ func readRequest[Request any](writer http.ResponseWriter, httpRequest *http.Requ
 		if err == nil && (request.VNI == 0 || request.MAC == 0) {
 			err = errors.New("vni and mac are required, and must not be zero")
 		}
-	case api.Empty, api.RackFilter, api.VMFilter, api.BackupRequest:
+	case api.Empty, api.RackFilter, api.VMFilter, api.BackupRequest, api.WatchRequest:
 		if errors.Is(err, io.EOF) {
 			err = nil
 		}
@@ -155,6 +159,7 @@ func (server *Server) serveListener(httpServer *http.Server, listener net.Listen
 // FinishRequests accepts no further request, and waits up to finishTimeout for the responses to those in
 // progress. Without it, a client could not tell whether its change was made.
 func (server *Server) FinishRequests() {
+	server.endStreams()
 	ctx, cancel := context.WithTimeout(context.Background(), finishTimeout)
 	defer cancel()
 	var group sync.WaitGroup

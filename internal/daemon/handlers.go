@@ -94,6 +94,9 @@ type router interface {
 
 func (process *process) handleInspection(machine router) {
 	process.handleTableQueries(machine)
+	admin.Handle(process.admin, api.ListAddressPage, func(ctx context.Context, request api.PageRequest) (api.AddressPage, error) {
+		return process.readAddressPage(ctx, machine, request)
+	})
 	handleQuery(process, api.GetPeers, func(now fabric.Instant, _ api.Empty) []api.PeerInfo { return machine.GetPeers(now) })
 	handleQuery(process, api.GetEthernetSegments, func(_ fabric.Instant, filter api.RackFilter) []api.EthernetSegmentInfo {
 		return machine.GetEthernetSegments(filter.Racks...)

@@ -7,8 +7,10 @@ import (
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/daemon/watch"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/sys/driver"
 )
@@ -55,6 +57,7 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 		return api.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount}, detail
 	})
 	process.handleInspection(machine)
+	admin.HandleStream(process.admin, api.WatchAddresses, watch.NewServer(machine, process.driver.Do).ServeStream)
 	handleReload(process, settings, config.LoadReflector, machine.Reconfigure)
 	process.handleRetirement(machine)
 	process.handleBackup(machine, disk.Store, settings.DataDir)

@@ -17,6 +17,8 @@ type addressIndex struct {
 	buffered  []rackChange
 	liveCount int
 	expired   fabric.ExpiredRacks
+	// observer is nil until a client watches the table.
+	observer TableObserver
 }
 
 type rackChange struct {

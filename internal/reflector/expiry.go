@@ -9,7 +9,11 @@ import (
 
 // updateExpiry follows a change of links, those of rack, and reports whether rack has expired or returned.
 func (t *addressIndex) updateExpiry(rack fabric.RackID, links []fabric.Attachment) bool {
-	return t.expired.Update(rack, slices.Values(links))
+	hasChanged := t.expired.Update(rack, slices.Values(links))
+	if hasChanged && t.observer != nil {
+		t.observer.ObserveExpiry(rack)
+	}
+	return hasChanged
 }
 
 // countPresented returns the number of live addresses outside the expired racks.

@@ -13,7 +13,7 @@ import (
 // NewCommands returns the top-level commands of this package.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newShowCommand(), newLocateCommand(), newTraceCommand(), newCaptureCommand(), newDrainCommand(true), newDrainCommand(false),
+		newShowCommand(), newLocateCommand(), newWatchCommand(), newTraceCommand(), newCaptureCommand(), newDrainCommand(true), newDrainCommand(false),
 		newRestartCommand(), newRetireCommand(), newForgetCommand(), newBackupCommand(), newRestoreCommand(),
 		newConfigCommand(), newDuplicatesCommand(), newWebCommand(), newVMCommand(),
 	}

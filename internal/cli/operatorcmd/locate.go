@@ -19,7 +19,7 @@ import (
 func newLocateCommand() *cobra.Command {
 	var options queryOptions
 	var vni fabric.VNI
-	var isExhaustive bool
+	var isExhaustive, isPortName bool
 	command := options.withFabric(&cobra.Command{
 		Use:   "locate ADDRESS",
 		Short: "Find a VM by MAC or IP: its rack, its recent moves, and the nodes that disagree",
@@ -30,7 +30,15 @@ a node disagrees or does not answer, or too many tenant segments match; 2 if no 
 		Example: "  evpn locate 10.0.0.1\n  evpn locate 0200.0000.0001 --all --json",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
-		locations, searchErr := nodes.Locate(command.Context(), arguments[0], vni, isExhaustive)
+		address := arguments[0]
+		if isPortName {
+			key, err := nodes.FindPortName(command.Context(), api.PortName(address), vni)
+			if err != nil {
+				return err
+			}
+			address, vni = key.MAC.String(), key.VNI
+		}
+		locations, searchErr := nodes.Locate(command.Context(), address, vni, isExhaustive)
 		if searchErr != nil && !errors.Is(searchErr, operator.ErrIncomplete) {
 			return searchErr
 		}
@@ -48,6 +56,7 @@ a node disagrees or does not answer, or too many tenant segments match; 2 if no 
 	})
 	options.register(command)
 	addVNIFlag(command, &vni)
+	command.Flags().BoolVar(&isPortName, "name", false, "ADDRESS is the name of a port, for which every rack process is asked")
 	command.Flags().BoolVar(&isExhaustive, "all", false, fmt.Sprintf("ask every switch, not only %d that import the tenant segment", operator.SampleSize))
 	return command
 }

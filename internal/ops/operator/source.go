@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -57,15 +56,6 @@ func hasMajority(reasons api.Reasons, members []*Node) bool {
 	return 2*lostCount < len(members)
 }
 
-// countReachableSwitches returns the number of switches that the reflector with status hears, also through its mesh.
-func countReachableSwitches(status *api.Status) int {
-	var detail struct {
-		SwitchCount int `json:"reachable_switches"`
-	}
-	_ = json.Unmarshal(status.Detail, &detail) // A status without the field counts as zero.
-	return detail.SwitchCount
-}
-
 // selectBestTable takes one answer per candidate, and returns the serving one that hears the most switches, and then has
 // the most addresses. The switches of one that has no address do not count.
 func selectBestTable(candidates []*Node, answers []Answer[api.Status]) (*Node, error) {
@@ -74,7 +64,7 @@ func selectBestTable(candidates []*Node, answers []Answer[api.Status]) (*Node, e
 	for index, answer := range answers {
 		switchCount := -1
 		if answer.Result.AddressCount > 0 {
-			switchCount = countReachableSwitches(&answer.Result)
+			switchCount = answer.Result.CountReachableSwitches()
 		}
 		if rank := []int{switchCount, answer.Result.AddressCount}; answer.Result.IsServing && slices.Compare(rank, bestRank) > 0 {
 			best, bestRank = candidates[index], rank

@@ -61,6 +61,9 @@ func NewDifference(peerDigests []uint64) Difference {
 	return Difference{peerDigests: slices.Clone(peerDigests)}
 }
 
+// NewDifferenceAfter returns an iteration over every record that follows mac in the order of a table.
+func NewDifferenceAfter(mac fabric.MAC) Difference { return Difference{position: hashMAC(mac) + 1} }
+
 // AppendNext appends records of s until len(records) reaches limit, which it may exceed by one
 // bucket, or until the iteration is done.
 func (d *Difference) AppendNext(s *Segment, records []fabric.Address, limit int) (_ []fabric.Address, isDone bool) {
