@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 )
 
+//go:generate go run ../cmd/openapi
+
 // MaxRequestSize bounds the body of a request, except that of InstallConfig and BackupPath.
 const MaxRequestSize = 64 << 10
 

@@ -38,6 +38,7 @@ func TestOrchestratorDrivesFabric(t *testing.T) {
 	t.Parallel()
 	f := startInventoryFabric(t, twoSiteNodes)
 	// Each step needs the state that the previous one leaves.
+	f.checkOpenAPI()
 	f.checkAgentCertificate()
 	f.checkPages()
 	f.checkWatch()

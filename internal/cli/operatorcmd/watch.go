@@ -1,6 +1,7 @@
 package operatorcmd
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ func watchAddresses(command *cobra.Command, reflectors []*operator.Node, setting
 		_, err := fmt.Fprintf(output, "%v (IP %s, VNI %d) is %s rack %d\n", state.MAC, formatValue(state.IP), state.VNI, location, state.Rack)
 		return err
 	})
-	if command.Context().Err() != nil {
+	if errors.Is(err, context.Cause(command.Context())) {
 		return nil
 	}
 	return err
