@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -10,13 +11,18 @@ import (
 // MaxIPs bounds Policy.IPs.
 const MaxIPs = fabric.MaxDeclaredIPs
 
-// Policy is what an operator declares about a port. Without IPs it permits every frame. Copies share IPs, so its
+// MaxPrefixes bounds Policy.Prefixes.
+const MaxPrefixes = 1024
+
+// Policy is what an operator declares about a port. Without IPs it permits every frame. Copies share its lists, so their
 // elements are never changed.
 type Policy struct {
 	// IPs holds the only addresses that the guest may use and claim, besides the link-local one of each of its MACs.
-	IPs                        []fabric.IP `json:"ips,omitempty"`
-	AllowsDHCPServer           bool        `json:"allow_dhcp_server,omitempty"`
-	AllowsRouterAdvertisements bool        `json:"allow_router_advertisements,omitempty"`
+	IPs []fabric.IP `json:"ips,omitempty"`
+	// Prefixes holds the destinations that the network of the VM's subnet routes to it. The guest may send from them.
+	Prefixes                   []netip.Prefix `json:"prefixes,omitempty"`
+	AllowsDHCPServer           bool           `json:"allow_dhcp_server,omitempty"`
+	AllowsRouterAdvertisements bool           `json:"allow_router_advertisements,omitempty"`
 }
 
 // IsRestrictive reports whether policy declares any IP.
@@ -24,6 +30,12 @@ func (policy *Policy) IsRestrictive() bool { return len(policy.IPs) > 0 }
 
 // Declares reports whether ip is one of policy.IPs.
 func (policy *Policy) Declares(ip fabric.IP) bool { return slices.Contains(policy.IPs, ip) }
+
+// Routes reports whether ip is in one of policy.Prefixes.
+func (policy *Policy) Routes(ip fabric.IP) bool {
+	address := ip.Addr()
+	return slices.ContainsFunc(policy.Prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
+}
 
 // PermitsAnnouncement reports whether a rack may announce ip, which is zero for none, on behalf of the guest.
 func (policy *Policy) PermitsAnnouncement(ip fabric.IPv4) bool {
@@ -40,16 +52,20 @@ func (policy *Policy) Validate(ip fabric.IPv4) error {
 			return fmt.Errorf("ips has %v, expected unicast addresses", declared)
 		}
 	}
+	if len(policy.Prefixes) > MaxPrefixes {
+		return fmt.Errorf("prefixes has %d entries, expected at most %d", len(policy.Prefixes), MaxPrefixes)
+	}
 	if !policy.PermitsAnnouncement(ip) {
 		return fmt.Errorf("ip is %v, expected one of ips", ip)
 	}
 	return nil
 }
 
-// IsEqualPolicy ignores the order and repetitions of IPs.
+// IsEqualPolicy ignores the order and repetitions of IPs and prefixes.
 func IsEqualPolicy(policy, other *Policy) bool {
 	includes := func(left, right *Policy) bool {
-		return !slices.ContainsFunc(right.IPs, func(ip fabric.IP) bool { return !left.Declares(ip) })
+		return !slices.ContainsFunc(right.IPs, func(ip fabric.IP) bool { return !left.Declares(ip) }) &&
+			!slices.ContainsFunc(right.Prefixes, func(prefix netip.Prefix) bool { return !slices.Contains(left.Prefixes, prefix) })
 	}
 	return policy.AllowsDHCPServer == other.AllowsDHCPServer && policy.AllowsRouterAdvertisements == other.AllowsRouterAdvertisements &&
 		includes(policy, other) && includes(other, policy)
@@ -65,6 +81,8 @@ const (
 	DropSourceIP PortDropReason = "source_ip"
 	// DropNeighborClaim is ARP or neighbor discovery that names such an IP, or another MAC, as its sender's.
 	DropNeighborClaim PortDropReason = "neighbor_claim"
+	// DropGatewayClaim is ARP or neighbor discovery that claims an address of the subnet's gateway. It applies to every port.
+	DropGatewayClaim PortDropReason = "gateway_claim"
 	// DropDHCPServer is a DHCP server's or relay's message without Policy.AllowsDHCPServer.
 	DropDHCPServer PortDropReason = "dhcp_server"
 	// DropRouterAdvertisement is a router advertisement or IPv6 redirect without Policy.AllowsRouterAdvertisements.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -143,10 +144,11 @@ type DetachRequest struct {
 // UpdateRequest changes what the port of a VM may send. A nil field leaves that setting of the VM as it is.
 type UpdateRequest struct {
 	VMName
-	IPs                        *[]fabric.IP  `json:"ips,omitempty"`
-	MACs                       *[]fabric.MAC `json:"macs,omitempty"`
-	AllowsDHCPServer           *bool         `json:"allow_dhcp_server,omitempty"`
-	AllowsRouterAdvertisements *bool         `json:"allow_router_advertisements,omitempty"`
+	IPs                        *[]fabric.IP    `json:"ips,omitempty"`
+	Prefixes                   *[]netip.Prefix `json:"prefixes,omitempty"`
+	MACs                       *[]fabric.MAC   `json:"macs,omitempty"`
+	AllowsDHCPServer           *bool           `json:"allow_dhcp_server,omitempty"`
+	AllowsRouterAdvertisements *bool           `json:"allow_router_advertisements,omitempty"`
 	// UpdatedRacks holds the other racks in which the caller has made this change. It must have the target of a prepared migration.
 	UpdatedRacks []fabric.RackID `json:"updated_racks,omitempty"`
 }

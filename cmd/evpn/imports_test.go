@@ -22,9 +22,10 @@ const (
 // ones. A subpackage is in the layer of its parent, unless it is listed itself.
 var layers = [][]string{
 	{"api", "client"},
-	{"codec/bgp", "core/tuning", "core/release", "core/testtier"},
+	{"codec/bgp", "core/tuning", "core/vrf", "core/release", "core/testtier"},
 	{"core/node", "sys/pressure", "config"},
-	protocolPackages,
+	// The DHCP library has the types of package net in its interface.
+	append([]string{"codec/dhcp"}, protocolPackages...),
 	{"sys/inherit", "sys/driver", "sys/store", "sys/mtls", "sys/seal", "sys/pki", "sys/tap", "sys/carrier", "sys/atomicfile", "sys/backup"},
 	{"admin"},
 	{"agent"},
@@ -41,14 +42,14 @@ var layers = [][]string{
 var protocolPackages = []string{
 	"codec/bgp", "codec/wire", "codec/packet", "codec/portpolicy",
 	"link/mtu", "link/bfd", "link/steering", "link/clock", "link/session", "link/peering", "link/linkstate",
-	"replication/table", "replication/recovery", "replication/replica", "replication/durability",
+	"replication/table", "replication/recovery", "replication/replica", "replication/durability", "replication/vrfsync",
 	"interop/rib", "interop/gateway",
 	"reflector", "edge", "rack",
-	"edge/device", "edge/links", "edge/paths", "edge/tenants", "edge/forwarding", "edge/feeds", "edge/learning",
+	"edge/device", "edge/links", "edge/paths", "edge/tenants", "edge/forwarding", "edge/feeds", "edge/learning", "edge/irb",
 }
 
 // deterministicPackages run unchanged in the simulator.
-var deterministicPackages = append([]string{"api", "api/fabric", "core/node", "sys/pressure", "lab/topology", "lab/plan", "lab/workload"}, protocolPackages...)
+var deterministicPackages = append([]string{"api", "api/fabric", "core/node", "core/vrf", "sys/pressure", "lab/topology", "lab/plan", "lab/workload"}, protocolPackages...)
 
 // publicDirectories hold the packages that other modules may import.
 var publicDirectories = []string{"api", "client"}

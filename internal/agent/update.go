@@ -53,6 +53,7 @@ func (agent *Agent) UpdateVM(_ context.Context, request api.UpdateRequest) (api.
 // applyUpdate also removes what the new settings of saved no longer permit.
 func applyUpdate(saved *savedVM, request *api.UpdateRequest) {
 	setIfPresent(&saved.IPs, request.IPs)
+	setIfPresent(&saved.Prefixes, request.Prefixes)
 	listed, learned := saved.SplitMACs()
 	setIfPresent(&listed, request.MACs)
 	setIfPresent(&saved.AllowsDHCPServer, request.AllowsDHCPServer)

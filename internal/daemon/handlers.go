@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/release"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/replication/table"
 	"bilvane.example/evpn/internal/sys/driver"
 )
@@ -88,6 +89,7 @@ type router interface {
 	// GetTable returns the stored records, which a response passes through GetAddressView.
 	GetTable(vni fabric.VNI) *table.Segment
 	GetAddressView() fabric.AddressView
+	GetNetworks() *vrf.Table
 	// CheckComplete returns an error that wraps node.ErrNotReady if the table of vni, or with zero the list of tables, may lack records.
 	CheckComplete(vni fabric.VNI) error
 }
@@ -97,6 +99,7 @@ func (process *process) handleInspection(machine router) {
 	admin.Handle(process.admin, api.ListAddressPage, func(ctx context.Context, request api.PageRequest) (api.AddressPage, error) {
 		return process.readAddressPage(ctx, machine, request)
 	})
+	process.handleNetworkQueries(machine)
 	handleQuery(process, api.GetPeers, func(now fabric.Instant, _ api.Empty) []api.PeerInfo { return machine.GetPeers(now) })
 	handleQuery(process, api.GetEthernetSegments, func(_ fabric.Instant, filter api.RackFilter) []api.EthernetSegmentInfo {
 		return machine.GetEthernetSegments(filter.Racks...)

@@ -60,6 +60,7 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	admin.HandleStream(process.admin, api.WatchAddresses, watch.NewServer(machine, process.driver.Do).ServeStream)
 	handleReload(process, settings, config.LoadReflector, machine.Reconfigure)
 	process.handleRetirement(machine)
+	process.handleNetworkChanges(machine)
 	process.handleBackup(machine, disk.Store, settings.DataDir)
 	if err := process.handleDrain(&reflectorDrain{machine: machine}, getReflectorDrainPath(settings)); err != nil {
 		return err

@@ -52,28 +52,29 @@ func (process *process) openStore(settings *config.Reflector) (disk *loopStore, 
 	return disk, err
 }
 
-// startLoad returns once machine has the store's metadata, and gives it the records while the loop runs. If the
+// startLoad returns once machine has the store's metadata and networks, and gives it the other records while the loop runs. If the
 // store cannot be read, it returns false or later calls stop, and Close returns the error.
 func (disk *loopStore) startLoad(loop *driver.Driver, machine *reflector.Reflector, stop func()) (isReadable bool) {
-	metadata := make(chan node.StoreMetadata, 1)
+	firstPart := make(chan store.Contents, 1)
 	disk.loaded = make(chan struct{})
 	go func() {
 		defer close(disk.loaded)
 		var once sync.Once
 		isIntact, err := disk.Load(func(part store.Contents) {
-			once.Do(func() { metadata <- part.Metadata })
+			once.Do(func() { firstPart <- part })
 			_ = loop.Do(func(fabric.Instant) { machine.Restore(part.Tables, part.Bindings) })
 		})
 		if disk.loadErr = err; err != nil {
-			close(metadata)
+			close(firstPart)
 			stop()
 			return
 		}
-		once.Do(func() { metadata <- node.StoreMetadata{} })
+		once.Do(func() { firstPart <- store.Contents{} })
 		_ = loop.Do(func(fabric.Instant) { machine.FinishRestore(isIntact) })
 	}()
-	stored, isOpen := <-metadata
-	machine.BeginRestore(stored)
+	stored, isOpen := <-firstPart
+	machine.BeginRestore(stored.Metadata)
+	machine.RestoreNetworks(stored.Networks)
 	return isOpen
 }
 

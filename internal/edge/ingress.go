@@ -4,6 +4,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/edge/links"
 )
@@ -14,6 +15,9 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 	source, destination := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, packet.GetDestination(p.Frame)
 	if !packet.HasValidSource(p.VNI, p.Frame) {
 		s.device.Drops[node.DropMalformed]++
+		return
+	}
+	if (destination == vrf.GatewayMAC || !s.device.Networks.IsEmpty()) && s.receiveGatewayFrame(now, l, source, p) {
 		return
 	}
 	if !s.device.IsLearning {

@@ -6,6 +6,7 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -28,6 +29,7 @@ type Status struct {
 	Drops          map[string]uint64 `json:"drops"`
 	FrozenCount    int               `json:"frozen_addresses"`
 	HeldCount      int               `json:"held_packets"`
+	Routing        vrf.Status        `json:"routing"`
 	// The latencies run from the time in a record's sequence number to its arrival at this switch.
 	AddressLatency    node.LatencyHistogram `json:"address_latency"`
 	WithdrawalLatency node.LatencyHistogram `json:"withdrawal_latency"`
@@ -39,7 +41,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 		RouterID: s.device.Config.RouterID, IsServing: s.device.IsServing, IsDrained: s.links.IsDrained(), IsIsolated: s.paths.GetReach().IsIsolated(),
 		FabricTime: s.device.Clock.Read(now), AddressCount: s.tenants.CountLive(), SegmentCount: s.tenants.Count(),
 		TaskCount: s.learner.CountTasks(), Counters: s.device.Counters, Drops: map[string]uint64{},
-		HeldCount: s.forwarder.CountHeld(), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
+		HeldCount: s.forwarder.CountHeld() + s.router.CountHeld(), Routing: s.device.Networks.GetStatus(), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
 		Reasons: s.listReasons(),
 	}
 	status.IsSettled = len(status.Reasons) == 0

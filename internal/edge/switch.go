@@ -1,5 +1,5 @@
 // Package edge is the state machine of an edge switch. Its components are in the subpackages, each of which imports
-// only those before it: device, links, paths, tenants, forwarding, feeds, learning. This package routes events to them.
+// only those before it: device, links, paths, tenants, forwarding, feeds, learning, irb. This package routes events to them.
 package edge
 
 import (
@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/feeds"
 	"bilvane.example/evpn/internal/edge/forwarding"
+	"bilvane.example/evpn/internal/edge/irb"
 	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
@@ -29,6 +30,7 @@ type Switch struct {
 	feeds         feeds.Set
 	learner       learning.Learner
 	neighborCache learning.NeighborCache
+	router        irb.Router
 	// client runs the replication protocol for the feeds and the tenant segments.
 	client *replica.Client
 	// received is reused for the packet being handled.
@@ -49,6 +51,11 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 	s.feeds = feeds.MakeSet(d, environment, feeds.Consumers{Links: &s.links, Paths: &s.paths, Tenants: &s.tenants, Client: s.client, Origin: &s.learner})
 	s.learner = learning.MakeLearner(d, &s.links, &s.paths, &s.tenants, &s.feeds, &s.neighborCache)
 	s.neighborCache = learning.MakeProber(&s.learner, &s.forwarder)
+	s.router = irb.MakeRouter(d, irb.Components{
+		Links: &s.links, Paths: &s.paths, Tenants: &s.tenants, Forwarder: &s.forwarder,
+		VerifyDestination: s.neighborCache.VerifyDestination, SendRecords: s.feeds.SendNetworkRecords,
+	})
+	s.forwarder.SetRoutedVXLANHandler(s.router.RouteVXLAN)
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured, false)
 	}
@@ -86,7 +93,7 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 func isFromLink(p *packet.Packet) bool {
 	switch p.Kind {
 	case packet.KindLinkFrame, packet.KindLinkProbe, packet.KindLinkAck, packet.KindAnnouncements, packet.KindHoldover, packet.KindFloodLease,
-		packet.KindIdleQuery, packet.KindMigration:
+		packet.KindIdleQuery, packet.KindMigration, packet.KindRouting:
 		return true
 	default:
 		return (p.Kind == packet.KindPathReply || p.Kind == packet.KindNack) && p.Sender == 0
@@ -112,6 +119,8 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	}
 	switch {
 	case s.links.ReceiveControl(now, l, p):
+	case p.Kind == packet.KindRouting:
+		s.router.ReceiveReport(now, l, p)
 	case !s.device.AreLinksEnabled, !s.device.IsLearning && p.Kind != packet.KindLinkFrame:
 		s.device.Drops[node.DropNoTable]++
 	case p.Kind == packet.KindIdleQuery:
@@ -156,7 +165,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	}
 	switch p.Kind {
 	case packet.KindUnicast:
-		if s.forwarder.ResolveUnicast(now, sender, p) && !s.neighborCache.ReceiveVerificationRequest(now, p) {
+		if s.router.AdmitTunneledFrame(now, p) && s.forwarder.ResolveUnicast(now, sender, p) && !s.neighborCache.ReceiveVerificationRequest(now, p) {
 			s.forwarder.ForwardUnicast(now, p, now)
 		}
 	case packet.KindBroadcast:
@@ -186,6 +195,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	deadline = min(deadline, s.paths.AdvanceRemovals(now, gracePeriod))
 	s.feeds.AdvanceRacks()
 	s.feeds.AdvanceReplica(now)
+	deadline = min(deadline, s.router.Advance(now))
 	s.forwarder.ReleaseHeld(now)
 	s.forwarder.ExpireMigrations(now)
 	deadline = min(deadline, s.paths.AdvanceEchoes(now, gracePeriod), s.forwarder.ContinueFloods(now), s.paths.AdvanceSearches(now))
@@ -195,6 +205,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	deadline = min(deadline, s.learner.Advance(now))
 	if s.tenants.LeaveIdle(now) {
 		s.forwarder.ClearFlows()
+		s.router.ClearFlows()
 	}
 	s.feeds.FlushAdvertisements(now)
 	s.learner.ReleaseReturnedRoutes(now)

@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/paths"
 )
 
@@ -100,6 +101,8 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 		s.device.Drops[node.DropNoTable]++
 	case !l.IsPermitted(p.VNI):
 		s.device.Drops[node.DropSegmentDenied]++
+	case packet.GetDestination(p.Frame) == vrf.GatewayMAC:
+		s.router.RouteFrame(now, l, p)
 	case tenant == nil:
 		s.device.Drops[node.DropUnknownAddress]++
 	case packet.GetDestination(p.Frame).IsMulticast():

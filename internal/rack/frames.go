@@ -131,12 +131,17 @@ func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, in
 		}
 		return
 	}
+	isRouted, isAdmitted := rack.admitFrame(vni, frame)
+	if !isAdmitted {
+		bridge.host.counters.WrongNetwork++
+		return
+	}
 	if len(rack.ports.byKey) > 0 {
 		bridge.host.prober.yieldVirtualMAC(now, rack, vni, frame)
 	}
 	delivery := Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame}
 	delivery.age = packet.SendTime(input.LastSeen.SeenAt).GetAge(rack.holdover.Read(now))
-	if !packet.IsProbe(frame) {
+	if isRouted || !packet.IsProbe(frame) {
 		bridge.deliverFrame(now, rack, delivery, input.CopyID)
 		return
 	}

@@ -33,6 +33,10 @@ type Counters struct {
 	// PortInactive counts the frames from a port that is not active.
 	PortInactive uint64 `json:"dropped_port_inactive"`
 	PortWrite    uint64 `json:"dropped_port_write"`
+	// WrongNetwork counts the frames that a switch has routed by an outdated subnet.
+	WrongNetwork uint64 `json:"dropped_wrong_network"`
+	// DHCPAnswered counts the answers to DHCP requests and router solicitations.
+	DHCPAnswered uint64 `json:"dhcp_answered"`
 	// FanOutQueue counts the multicast frames that exceeded their tenant segment's share of the queue for the ports.
 	FanOutQueue uint64 `json:"dropped_fan_out_queue"`
 	// FramesQueued counts the frames that have waited for the activation of a VM, and MigrationQueue those that were too many, too old or never taken.

@@ -23,6 +23,8 @@ func (rack *rack) checkPortFrame(port *attachedPort, frame []byte) api.PortDropR
 		return api.DropSourceMAC
 	case packet.IsLinkConstrained(packet.GetDestination(frame)):
 		return api.DropLinkConstrained
+	case rack.claimsGateway(port, frame):
+		return api.DropGatewayClaim
 	}
 	return portpolicy.Check(&port.policy, frame, port.getMACs())
 }
@@ -71,8 +73,15 @@ func (counters *Counters) countPortDrop(port *attachedPort, reason api.PortDropR
 func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arrival) error {
 	key := fabric.Key{VNI: settings.VNI, MAC: settings.MAC}
 	rack, index, err := host.findVM(id, key)
-	if err != nil || !rack.vms.entries[index].hasPort {
+	if err == nil {
+		err = rack.routing.prefixes.checkRoom(key, settings.Policy.Prefixes)
+	}
+	if err != nil {
 		return err
+	}
+	rack.routing.prefixes.setPrefixes(key, settings.Policy.Prefixes)
+	if !rack.vms.entries[index].hasPort {
+		return nil
 	}
 	entry, port := &rack.vms.entries[index], rack.ports.byKey[key]
 	// The rack announces these for the guest, so no frame of them meets the policy.

@@ -45,6 +45,7 @@ type attachedPort struct {
 	neighborCache guestProber
 	declared      declaredProbes
 	oversize      mtu.SenderLimits
+	dhcpBucket    fabric.TokenBucket
 }
 
 // portTable holds the ports of one rack.
@@ -113,6 +114,9 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	}
 	if host.bridge.isOversize(frame) {
 		host.bridge.rejectOversize(now, port, frame)
+		return
+	}
+	if host.Router.answerRequest(now, rack, port, frame) {
 		return
 	}
 	destination := packet.GetDestination(frame)

@@ -22,9 +22,9 @@ type Checkpoint struct {
 	// recoveryStartedAt and rewriteCount change when the table or the store loses records.
 	recoveryStartedAt fabric.Instant
 	rewriteCount      uint64
-	// position is valid with isTableComplete.
-	position        durability.Position
-	isTableComplete bool
+	// The positions are valid with isTableComplete.
+	position, networkPosition durability.Position
+	isTableComplete           bool
 }
 
 // StartCheckpoint asks the sources of the table for their records. racks is empty, or lists every rack of the fabric.
@@ -46,16 +46,16 @@ func (c *Checkpoint) CheckStored() (isStored bool, err error) {
 	}
 	if !c.isTableComplete {
 		if !c.isForced {
-			if !r.server.Tracker.IsComplete(c.startedAt) {
+			if !r.server.Tracker.IsComplete(c.startedAt) || !r.networks.isSynchronized() {
 				return false, nil
 			}
 			if err := r.checkUnreachedRacks(c.startedAt, c.racks); err != nil {
 				return false, err
 			}
 		}
-		c.position, c.isTableComplete = r.disk.AddBarrier(), true
+		c.position, c.networkPosition, c.isTableComplete = r.disk.AddBarrier(), r.disk.GetNetworkPosition(), true
 	}
-	return r.disk.IsStored(c.position), nil
+	return r.disk.IsStored(c.position) && r.disk.AreNetworksStored(c.networkPosition), nil
 }
 
 // checkUnreachedRacks returns an error if an address may be only on nodes that are out of reach. A durable address

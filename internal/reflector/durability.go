@@ -30,6 +30,7 @@ func (r *Reflector) HandleCommit(_ fabric.Instant, err error) {
 		r.logger.Error("rewriting the store from memory; acknowledgements are suspended", "error", err)
 		r.counters.StoreRewrites++
 		r.disk.StartRewrite()
+		r.disk.RewriteNetworks(&r.networks.table)
 	} else if err != nil && !r.disk.HasFailed() {
 		r.logger.Error("commit failed; acknowledgements are suspended", "error", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/interop/gateway"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -129,3 +130,6 @@ func (link *gatewayLink) receivePathReply(now fabric.Instant, relay *peer, paylo
 	}
 	return true
 }
+
+// noteNetworkRecord does nothing if link is nil.
+func (link *gatewayLink) noteNetworkRecord(_, _ *vrf.Record) {}

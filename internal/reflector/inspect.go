@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/interop/gateway"
 	"bilvane.example/evpn/internal/interop/rib"
 	"bilvane.example/evpn/internal/replication/table"
@@ -57,6 +58,7 @@ type Status struct {
 	PendingBarrierCount int              `json:"pending_barriers"`
 	Counters            Counters         `json:"counters"`
 	Standard            rib.Status       `json:"standard"`
+	Routing             vrf.Status       `json:"routing"`
 	Gateway             *gateway.Status  `json:"gateway,omitempty"`
 	// CollectionLagSeconds is the age of Watermark. It stays below twice RetentionSeconds while tombstones are collected.
 	CollectionLagSeconds float64 `json:"collection_lag_s"`
@@ -70,7 +72,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 		RouterID: r.config.RouterID, IsServing: r.recovery.isServing, FabricTime: r.clock.Read(now), Watermark: r.server.GetRetention().Watermark,
 		AddressCount: r.addresses.countPresented(), ReflectorCount: len(r.topology.Component), SwitchCount: switchCount,
 		UnsavedCount: r.disk.CountUnsaved(), PendingBarrierCount: r.barriers.CountPending(), Counters: r.counters,
-		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
+		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Routing: r.networks.table.GetStatus(), Reasons: r.listReasons(),
 	}
 	// A new process raises the watermark only after a whole retention period.
 	lag := min(time.Duration(status.FabricTime-status.Watermark), now.Sub(r.recovery.startedAt)+r.config.TombstoneRetention)

@@ -15,7 +15,7 @@ func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newShowCommand(), newLocateCommand(), newWatchCommand(), newTraceCommand(), newCaptureCommand(), newDrainCommand(true), newDrainCommand(false),
 		newRestartCommand(), newRetireCommand(), newForgetCommand(), newBackupCommand(), newRestoreCommand(),
-		newConfigCommand(), newDuplicatesCommand(), newWebCommand(), newVMCommand(),
+		newConfigCommand(), newDuplicatesCommand(), newWebCommand(), newVMCommand(), newNetworkCommand(),
 	}
 }
 

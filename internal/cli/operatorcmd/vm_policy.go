@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -19,21 +20,23 @@ import (
 )
 
 // portFlags holds the address lists of the flags that set what a port may send.
-type portFlags struct{ macs, ips []string }
+type portFlags struct{ macs, ips, prefixes []string }
 
 func (port *portFlags) addFlags(command *cobra.Command, vm *api.VM) {
 	flags := command.Flags()
 	flags.StringSliceVar(&port.macs, "macs", nil, "further MAC `addresses` that the VM may send from")
 	flags.StringSliceVar(&port.ips, "ips", nil, "the only IPv4 and IPv6 `addresses` that the VM may use, besides its link-local one")
+	flags.StringSliceVar(&port.prefixes, "prefixes", nil, "the `prefixes` that the network of the VM's subnet routes to it, and that it may send from")
 	flags.BoolVar(&vm.AllowsDHCPServer, "allow-dhcp-server", false, "let a VM with --ips be a DHCP server or relay")
 	flags.BoolVar(&vm.AllowsRouterAdvertisements, "allow-router-advertisements", false, "let a VM with --ips send router advertisements and IPv6 redirects")
 }
 
 func (port *portFlags) parseInto(vm *api.VM) error {
-	var macsErr, ipsErr error
+	var macsErr, ipsErr, prefixesErr error
 	vm.MACs, macsErr = parseAddresses[fabric.MAC]("--macs", port.macs)
 	vm.IPs, ipsErr = parseAddresses[fabric.IP]("--ips", port.ips)
-	return errors.Join(macsErr, ipsErr)
+	vm.Prefixes, prefixesErr = parseAddresses[netip.Prefix]("--prefixes", port.prefixes)
+	return errors.Join(macsErr, ipsErr, prefixesErr)
 }
 
 func parseAddresses[Address any, Pointer interface {
@@ -42,7 +45,7 @@ func parseAddresses[Address any, Pointer interface {
 }](flagName string, texts []string) ([]Address, error) {
 	addresses := make([]Address, len(texts))
 	for index, text := range texts {
-		if err := Pointer(&addresses[index]).UnmarshalText([]byte(text)); err != nil {
+		if err := Pointer(&addresses[index]).UnmarshalText([]byte(strings.TrimSpace(text))); err != nil {
 			return nil, fmt.Errorf("%s: %w", flagName, err)
 		}
 	}
@@ -61,6 +64,7 @@ func newUpdateCommand() *cobra.Command {
 		}
 		return options.updateVM(ctx, destinationPath, api.UpdateRequest{
 			VMName: vm.GetName(), IPs: selectIfChanged(flags, "ips", &vm.IPs), MACs: selectIfChanged(flags, "macs", &vm.MACs),
+			Prefixes:                   selectIfChanged(flags, "prefixes", &vm.Prefixes),
 			AllowsDHCPServer:           selectIfChanged(flags, "allow-dhcp-server", &vm.AllowsDHCPServer),
 			AllowsRouterAdvertisements: selectIfChanged(flags, "allow-router-advertisements", &vm.AllowsRouterAdvertisements),
 		})
@@ -71,7 +75,7 @@ the VM use any IP again. The VM's inactive and superseded ports change too, in e
 	port.addFlags(command, &options.vm)
 	command.Flags().StringVar(&destinationPath, "to-admin", "", "admin `socket` of the destination of a prepared migration, if it is another process")
 	command.MarkFlagsMutuallyExclusive("to-admin", "inventory")
-	command.MarkFlagsOneRequired("ips", "macs", "allow-dhcp-server", "allow-router-advertisements")
+	command.MarkFlagsOneRequired("ips", "prefixes", "macs", "allow-dhcp-server", "allow-router-advertisements")
 	options.requireExistingVM(command)
 	return command
 }

@@ -64,7 +64,7 @@ func (ip *ipPacket) skipExtensionHeaders() {
 			size += headerUnit * int(header[1])
 		case protocolFragment:
 			if ip.isFragment = true; binary.BigEndian.Uint16(header[2:])>>3 != 0 {
-				ip.transport = nil
+				ip.protocol, ip.transport = header[0], nil
 				return
 			}
 		default:

@@ -22,11 +22,12 @@ func computeIPv6Checksum(ip []byte, protocol uint32) uint16 {
 // GetAllNodesGroup returns the addresses of ff02::1, which replaces the broadcast in IPv6.
 func GetAllNodesGroup() (fabric.MAC, fabric.IP) { return allNodesMAC, allNodesIP }
 
-// UDPv6 is a UDP datagram without payload in IPv6 in Ethernet.
+// UDPv6 is a UDP datagram in IPv6 in Ethernet.
 type UDPv6 struct {
 	DestinationMAC, SourceMAC   fabric.MAC
 	SourceIP, DestinationIP     fabric.IP
 	SourcePort, DestinationPort uint16
+	Payload                     []byte
 }
 
 // AppendUDPv6 appends the frame of udp to buffer.
@@ -35,10 +36,28 @@ func AppendUDPv6(buffer []byte, udp *UDPv6) []byte {
 	start := len(buffer)
 	buffer = appendIPv6Header(buffer, protocolUDP, defaultHopLimit, udp.SourceIP, udp.DestinationIP)
 	buffer = appendUint32(buffer, uint32(udp.SourcePort)<<16|uint32(udp.DestinationPort))
-	buffer = appendUint32(buffer, uint32(udpHeaderSize)<<16)
+	length := udpHeaderSize + len(udp.Payload)
+	buffer = append(appendUint32(buffer, uint32(length)<<16), udp.Payload...)
 	ip := buffer[start:]
-	binary.BigEndian.PutUint16(ip[4:], udpHeaderSize)
+	binary.BigEndian.PutUint16(ip[4:], uint16(length))
 	// A checksum of zero is sent as 0xffff (RFC 8200 section 8.1).
 	binary.BigEndian.PutUint16(ip[ipv6HeaderSize+6:], cmp.Or(computeIPv6Checksum(ip, protocolUDP), 0xffff))
 	return buffer
+}
+
+// DecodeUDPv6 is DecodeUDP for a packet without extension headers.
+func DecodeUDPv6(frame []byte) (udp UDPv6, isUDP bool) {
+	ip := getIPv6Packet(frame)
+	if len(ip) < ipv6HeaderSize+udpHeaderSize || ip[6] != protocolUDP {
+		return UDPv6{}, false
+	}
+	datagram := ip[ipv6HeaderSize:]
+	length := int(binary.BigEndian.Uint16(datagram[4:]))
+	if length < udpHeaderSize || length > len(datagram) {
+		return UDPv6{}, false
+	}
+	return UDPv6{
+		DestinationMAC: GetDestination(frame), SourceMAC: GetSource(frame), SourceIP: fabric.IP(ip[8:]), DestinationIP: fabric.IP(ip[24:]),
+		SourcePort: binary.BigEndian.Uint16(datagram), DestinationPort: binary.BigEndian.Uint16(datagram[2:]), Payload: datagram[udpHeaderSize:length],
+	}, true
 }

@@ -72,5 +72,5 @@ func decodeNack(fields []byte, packet *Packet) (isValid bool) {
 	packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
 	isOnLink := decodeRack(fields[4:], &packet.Rack)
 	return (isOnLink || packet.Rack == fabric.NoRack && packet.Sender != 0) && decodeRack(fields[8:], &packet.Target) &&
-		decodeRack(fields[12:], &packet.ExcludedRack) && decodeCopyID(fields[16:], &packet.CopyID)
+		(decodeRack(fields[12:], &packet.ExcludedRack) || packet.ExcludedRack == fabric.NoRack) && decodeCopyID(fields[16:], &packet.CopyID)
 }

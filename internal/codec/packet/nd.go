@@ -140,10 +140,7 @@ func AppendND(buffer []byte, destination, source fabric.MAC, nd *ND) []byte {
 	if nd.LinkMAC != 0 {
 		buffer = nd.LinkMAC.AppendTo(append(buffer, nd.getLinkOptionType(), 1))
 	}
-	ip := buffer[start:]
-	binary.BigEndian.PutUint16(ip[4:], uint16(len(ip)-ipv6HeaderSize))
-	binary.BigEndian.PutUint16(ip[ipv6HeaderSize+2:], computeICMPv6Checksum(ip))
-	return buffer
+	return finishICMPv6(buffer, start)
 }
 
 func newAdvertisement(binding *fabric.Binding, destination fabric.IP) *ND {

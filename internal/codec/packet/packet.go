@@ -25,6 +25,7 @@
 //	Nack            sender(4) rack(4) target(4) excluded rack(4) copy ID(16)       none
 //	LinkProbe       rack(4)                                                        none
 //	LinkAck         rack(4)                                                        none
+//	Routing         rack(4)                                                        entries
 //
 // LinkFrame, ProbeRelay and Announcements may add a LastSeen to their fields, and LinkFrame and Unicast then a CopyID.
 // A Unicast may have an excluded rack(4) instead. On a link, a PathRequest
@@ -181,6 +182,7 @@ var headerSizes = [...]int{
 	KindNack:          prefixSize + 16 + copyIDSize,
 	KindLinkProbe:     linkHeaderSize,
 	KindLinkAck:       linkHeaderSize,
+	KindRouting:       linkHeaderSize,
 }
 
 func (kind Kind) hasStamp() bool {
@@ -241,7 +243,8 @@ type Packet struct {
 	SendTime     SendTime
 	VNI          fabric.VNI
 	// Rack is the rack of the link, or the destination of KindUnicast.
-	Rack       fabric.RackID
+	Rack fabric.RackID
+	// SourceRack is fabric.NoRack for a frame that its ingress has routed or originated.
 	SourceRack fabric.RackID
 	// Target is the rack to which the VM with Key migrates.
 	Target fabric.RackID
@@ -269,6 +272,8 @@ type Packet struct {
 	ProbeSize int
 	// Frame aliases the payload given to Decode, and has at least EthernetHeaderSize bytes.
 	Frame []byte
+	// Body aliases the payload given to Decode. Package vrf encodes it.
+	Body []byte
 	// Racks holds 1 to MaxBroadcastRacks destinations.
 	Racks []fabric.RackID
 	// Announcements holds at most MaxAnnouncements entries.
@@ -317,6 +322,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 		return appendAnnouncements(appendLastSeen(appendUint32(buffer, packet.Rack), packet), packet.Announcements)
 	case KindRouteRelay:
 		return appendAnnouncements(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Announcements)
+	case KindRouting:
+		return append(appendUint32(buffer, packet.Rack), packet.Body...)
 	case KindAcks:
 		return appendAcks(appendUint32(buffer, packet.Rack), packet.Acks)
 	}
@@ -469,6 +476,8 @@ func Decode(payload []byte, packet *Packet) error {
 	case KindRouteRelay:
 		packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
 		isValid, err = decodeRack(fields[4:], &packet.Rack), decodeAnnouncements(body, packet)
+	case KindRouting:
+		isValid, packet.Body = decodeRack(fields, &packet.Rack), body
 	case KindAcks:
 		isValid, err = decodeRack(fields, &packet.Rack), decodeAcks(body, packet)
 	}
@@ -516,7 +525,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 		return 0, ErrVersion
 	}
 	kind := Kind(payload[10] ^ optionCritical)
-	if kind < KindLinkFrame || int(kind) >= len(headerSizes) {
+	if kind < KindLinkFrame || int(kind) >= len(headerSizes) || headerSizes[kind] == 0 {
 		return 0, ErrKind
 	}
 	if kind.HasFrame() != (binary.BigEndian.Uint16(payload[2:]) == protocolEthernet) {
@@ -550,7 +559,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, kind == KindEchoRequest && flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.LastSeen, packet.IdleQuery = 0, 0, 0, nil, LastSeen{}, IdleQuery{}
-	packet.Target, packet.ExcludedRack, packet.Key, packet.CopyID = 0, 0, fabric.Key{}, CopyID{}
+	packet.Target, packet.ExcludedRack, packet.Key, packet.CopyID, packet.Body = 0, 0, fabric.Key{}, CopyID{}, nil
 	packet.Racks, packet.Announcements, packet.Acks = packet.Racks[:0], packet.Announcements[:0], packet.Acks[:0]
 	return headerSize, nil
 }
@@ -577,7 +586,7 @@ func decodeRack(field []byte, rack *fabric.RackID) (isValid bool) {
 func decodeTunnelFields(fields []byte, packet *Packet) (isValid bool) {
 	packet.Ingress = fabric.RouterID(binary.BigEndian.Uint32(fields))
 	decodeEchoFields(fields[8:], packet)
-	return decodeRack(fields[4:], &packet.SourceRack)
+	return decodeRack(fields[4:], &packet.SourceRack) || packet.SourceRack == fabric.NoRack
 }
 
 func decodeEchoFields(fields []byte, packet *Packet) {

@@ -1,6 +1,9 @@
 package packet
 
-import "bilvane.example/evpn/api/fabric"
+import (
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/vrf"
+)
 
 // Linux draws an address with probeMACPrefix for 1 in 64 devices, and a Probe takes all of its other bits. So a probe and its
 // reply are recognized by that MAC together with the probe's own IP, which no host has (journal/reserved-macs.md).
@@ -28,7 +31,7 @@ func IsProbeReply(frame []byte) bool {
 		return false
 	}
 	arp, _ := DecodeARP(frame)
-	return destination.IsReserved() || arp.TargetIP == probeSenderIP || GetDestinationIP(frame) == probe.getIPv6()
+	return destination.IsReserved() && destination != vrf.GatewayMAC || arp.TargetIP == probeSenderIP || GetDestinationIP(frame) == probe.getIPv6()
 }
 
 // IsProbe reports whether arp is the content of a probe.

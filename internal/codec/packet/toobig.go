@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
-
-	"bilvane.example/evpn/api/fabric"
 )
 
 const (
@@ -15,34 +13,19 @@ const (
 )
 
 // AppendTooBig appends the ICMP Fragmentation Needed (RFC 1191) or Packet Too Big (RFC 4443) error for a frame that
-// is longer than maxFrameSize, which is at least 1,294 bytes. The fabric has no address in a tenant segment, so the
+// is longer than maxFrameSize, which is at least 1,294 bytes. The fabric has no address in most tenant segments, so the
 // error is from the frame's destination. Nothing is appended if no error may be sent.
 func AppendTooBig(buffer, frame []byte, maxFrameSize int) []byte {
 	var ip ipPacket
 	ip.parse(frame)
 	headerSize := len(frame) - len(ip.data)
 	mtu := maxFrameSize - headerSize
-	if ip.data == nil || GetDestination(frame).IsMulticast() || !ip.permitsError() || ip.getLength() <= mtu {
+	if ip.data == nil || ip.getLength() <= mtu {
 		return buffer
 	}
-	buffer = append(append(append(buffer, frame[6:12]...), frame[:6]...), frame[12:headerSize]...)
-	source, destination := ip.getAddresses()
-	start := len(buffer)
-	if ip.isIPv6 {
-		const typePacketTooBig = 2
-		buffer = binary.BigEndian.AppendUint16(append(buffer, 6<<4, 0, 0, 0), maxICMPv6ErrorSize-ipv6HeaderSize)
-		buffer = append(append(append(buffer, protocolICMPv6, defaultHopLimit), destination...), source...)
-		buffer = binary.BigEndian.AppendUint32(append(buffer, typePacketTooBig, 0, 0, 0), uint32(mtu))
-		buffer = append(buffer, ip.data[:maxICMPv6ErrorSize-ipv6HeaderSize-icmpHeaderSize]...)
-		binary.BigEndian.PutUint16(buffer[start+ipv6HeaderSize+2:], computeICMPv6Checksum(buffer[start:]))
-		return buffer
-	}
-	const typeUnreachable, codeFragmentationNeeded = 3, 4
-	buffer = appendIPv4Header(buffer, protocolICMP, fabric.IPv4(binary.BigEndian.Uint32(destination)), fabric.IPv4(binary.BigEndian.Uint32(source)), maxICMPv4ErrorSize-ipv4HeaderSize)
-	buffer = binary.BigEndian.AppendUint32(append(buffer, typeUnreachable, codeFragmentationNeeded, 0, 0), uint32(mtu))
-	buffer = append(buffer, ip.data[:maxICMPv4ErrorSize-ipv4HeaderSize-icmpHeaderSize]...)
-	binary.BigEndian.PutUint16(buffer[start+ipv4HeaderSize+2:], computeChecksum(0, buffer[start+ipv4HeaderSize:]))
-	return buffer
+	_, destination := ip.getAddresses()
+	source, _ := netip.AddrFromSlice(destination)
+	return AppendICMPError(buffer, frame, NewICMPTooBig(mtu), source)
 }
 
 func (ip *ipPacket) getAddresses() (source, destination []byte) {

@@ -54,7 +54,7 @@ func Check(policy *api.Policy, frame []byte, macs MACs) api.PortDropReason {
 
 func permitsIP(policy *api.Policy, ip fabric.IP, macs MACs) bool {
 	hasIP := func(mac fabric.MAC) bool { return packet.GetLinkLocalIP(mac) == ip }
-	return policy.Declares(ip) || hasIP(macs.Own) || slices.ContainsFunc(macs.Further, hasIP)
+	return policy.Declares(ip) || policy.Routes(ip) || hasIP(macs.Own) || slices.ContainsFunc(macs.Further, hasIP)
 }
 
 // mayPrecedeAddress reports whether a host sends message from the unspecified address while it has no other.

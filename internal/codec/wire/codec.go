@@ -67,6 +67,8 @@ func (encoder *Encoder) Append(buffer []byte, message Message) []byte {
 		return encoder.appendAttachments(buffer, message.Records)
 	case *Subscribe:
 		return encoder.appendSubscriptions(buffer, message.Subscriptions)
+	case *NetworkDigests, *NetworkRecords, *NetworkAck:
+		return appendNetworkMessage(buffer, message)
 	case *Unsubscribe:
 		return encoder.appendUnsubscribe(buffer, message.VNIs)
 	}

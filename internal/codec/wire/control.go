@@ -225,6 +225,9 @@ func (storage *controlStorage) decode(body []byte) (Message, error) {
 	if message == nil {
 		message = storage.readReplication(&input, kind)
 	}
+	if message == nil {
+		message = readNetworkMessage(&input, kind)
+	}
 	if message == nil && !input.isInvalid {
 		return nil, nil
 	}

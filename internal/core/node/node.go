@@ -9,6 +9,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/tuning"
+	"bilvane.example/evpn/internal/core/vrf"
 )
 
 // Channel selects which of a peer's UDP sockets receives a datagram.
@@ -141,12 +142,13 @@ type Retention struct {
 
 // StoreBatch is one atomic commit. No key is in both Addresses and Deleted.
 type StoreBatch struct {
-	// Clear deletes every stored address and binding before the rest of the batch applies.
+	// Clear deletes every stored record before the rest of the batch applies.
 	Clear           bool
 	Addresses       []fabric.Address
 	Deleted         []fabric.Key
 	Bindings        []fabric.Binding
 	DeletedBindings []fabric.BindingKey
+	Networks        []*vrf.Record
 	Metadata        StoreMetadata
 	// LiveCount is the number of live addresses in the whole table. It decides only when the store compacts.
 	LiveCount int

@@ -111,6 +111,9 @@ const (
 	DropVXLANDisabled
 	DropStickyAddress
 	DropFloodQueue
+	DropNoRoute
+	DropHopLimit
+	DropWrongNetwork
 	DropReasonCount
 )
 
@@ -118,6 +121,7 @@ func (reason DropReason) String() string {
 	return [...]string{
 		"malformed", "unknown_source", "segment_denied", "rate_limit", "no_table",
 		"unknown_address", "split_horizon", "no_next_hop", "already_redirected", "oversize", "address_limit", "vxlan_disabled", "sticky_address", "flood_queue",
+		"no_route", "hop_limit", "wrong_network",
 	}[reason]
 }
 

@@ -9,6 +9,9 @@ type Counters struct {
 	Redirected uint64 `json:"redirected"`
 	// CopiesReleased counts the retained frames that were sent to the next rack of a migrating VM.
 	CopiesReleased uint64 `json:"copies_released"`
+	// Routed counts the packets that this switch has routed, and HostSearches its probes for their unknown destinations.
+	Routed       uint64 `json:"routed"`
+	HostSearches uint64 `json:"host_searches"`
 	// Steered counts the frames that avoided a silent or lossy link or tunnel.
 	Steered uint64 `json:"steered"`
 	// Detours counts the frames sent through a relay, and PathRequests the requests of path searches.

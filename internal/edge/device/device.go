@@ -13,6 +13,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/tuning"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/link/bfd"
 	"bilvane.example/evpn/internal/link/clock"
 )
@@ -30,6 +31,8 @@ type Device struct {
 	Clock clock.Clock
 	Stall bfd.StallDetector
 	Service
+	// Networks has the records of every network. Only the feeds change it.
+	Networks vrf.Table
 	// IsTracing means that the frame being forwarded is an operator's trace, which must change no state.
 	IsTracing bool
 

@@ -19,6 +19,7 @@ type Forwarder struct {
 	paths             *paths.Selector
 	tenants           *tenants.Set
 	onThirdPartyFrame FrameHandler
+	onRoutedVXLAN     RoutedVXLANHandler
 
 	flows      flowCache
 	migrations migrationTable

@@ -4,6 +4,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
 )
@@ -18,6 +19,7 @@ func (f *Forwarder) sendVXLAN(vtep *paths.Remote, p *packet.Packet) {
 	}
 	f.Counters.VXLANSent++
 	f.output = packet.AppendVXLAN(f.output[:0], p.VNI, p.Frame)
+	packet.RemoveNetworkTag(f.output[len(f.output)-len(p.Frame):])
 	f.Network.Send(node.VXLANChannel, fabric.Endpoint{IP: vtep.Endpoint.IP, Port: fabric.VXLANPort}, f.output)
 }
 
@@ -48,6 +50,9 @@ func (f *Forwarder) ReceiveVXLAN(now fabric.Instant, from fabric.Endpoint, paylo
 	switch {
 	case err != nil || !packet.HasValidSource(vni, frame):
 		f.Drops[node.DropMalformed]++
+	case packet.GetDestination(frame) == vrf.GetRouterMAC(f.Config.RouterID) && f.Networks.FindL3Network(vni) != 0:
+		f.Counters.VXLANReceived++
+		f.onRoutedVXLAN(now, vtep, vni, frame)
 	case f.IsOversize(frame):
 		f.rejectVXLANFrame(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
 	default:

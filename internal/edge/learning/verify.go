@@ -194,7 +194,7 @@ func (neighborCache *NeighborCache) SnoopThirdParty(now fabric.Instant, tenant *
 	claim := packet.DecodeIPClaim(frame)
 	ip, mac := claim.IP, claim.MAC
 	if !ip.IsUnicast() || claim.Kind == packet.ClaimByDetection {
-		neighborCache.verifyDestination(now, tenant, frame)
+		neighborCache.VerifyDestination(now, tenant, frame)
 		return
 	}
 	binding, location := tenant.ResolveIP(ip)

@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
 )
 
 const (
@@ -65,5 +66,6 @@ func (s *Set) appendCapture(l *Link, vni fabric.VNI, frame []byte) {
 		c.DropCount++
 	default:
 		c.Frames = append(c.Frames, api.CapturedFrame{At: s.Clock.Read(now), VNI: vni, Data: slices.Clone(frame)})
+		packet.RemoveNetworkTag(c.Frames[len(c.Frames)-1].Data)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/replication/table"
@@ -19,14 +20,21 @@ const maxLoadDelayRatio = 4
 type disk struct {
 	addresses map[fabric.Key]fabric.Address
 	bindings  map[fabric.BindingKey]fabric.Binding
+	networks  map[vrf.Key]*vrf.Record
 	metadata  node.StoreMetadata
 }
 
-func (d *disk) clone() disk { return disk{maps.Clone(d.addresses), maps.Clone(d.bindings), d.metadata} }
+func (d *disk) clone() disk {
+	return disk{maps.Clone(d.addresses), maps.Clone(d.bindings), maps.Clone(d.networks), d.metadata}
+}
 
 func (d *disk) applyBatch(batch *node.StoreBatch) {
 	if batch.Clear || d.addresses == nil {
 		d.addresses, d.bindings = map[fabric.Key]fabric.Address{}, map[fabric.BindingKey]fabric.Binding{}
+		d.networks = map[vrf.Key]*vrf.Record{}
+	}
+	for _, record := range batch.Networks {
+		d.networks[record.Key] = record
 	}
 	for _, address := range batch.Addresses {
 		d.addresses[address.Key] = address
@@ -89,6 +97,7 @@ func (s *store) Commit(batch *node.StoreBatch) {
 func (s *store) beginLoad(machine *reflector.Reflector) {
 	s.machine, s.unread, s.isLoading = machine, s.disk.loadTables(), true
 	machine.BeginRestore(s.disk.metadata)
+	machine.RestoreNetworks(slices.Collect(maps.Values(s.disk.networks)))
 	s.loadPart()
 }
 

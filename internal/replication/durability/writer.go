@@ -38,6 +38,7 @@ type Writer struct {
 	// dirtyBindings is the same for bindings, and isBindingDirty is its set.
 	dirtyBindings  []fabric.BindingKey
 	isBindingDirty map[fabric.BindingKey]bool
+	networks       networkLog
 	// enqueued and stored count the keys that ever entered dirty, and were committed. A barrier waits for awaited.
 	enqueued, stored, awaited Position
 	// rewriteEnd is the position at which a lost store holds the whole table again, and
@@ -159,6 +160,7 @@ func (w *Writer) FinishCommit(hasFailed bool) {
 		return
 	}
 	w.stored += Position(w.batchKeyCount)
+	w.networks.stored = w.networks.batched
 	w.server.RecordStored(w.batch.Metadata.Retention)
 	w.metadata = w.batch.Metadata
 }
@@ -171,9 +173,9 @@ func (w *Writer) GetDeadline(isRecovered bool) fabric.Instant {
 		return fabric.Never
 	case w.hasFailed:
 		// A failed commit is retried after the idle interval.
-	case len(w.dirty)+len(w.dirtyBindings) == 0 && w.metadata.Retention == w.server.GetRetention() && (!isRecovered || w.metadata.SavedAt != 0):
+	case len(w.dirty)+len(w.dirtyBindings)+len(w.networks.dirty) == 0 && w.metadata.Retention == w.server.GetRetention() && (!isRecovered || w.metadata.SavedAt != 0):
 		return fabric.Never
-	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords:
+	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords, w.networks.isAwaited:
 		interval = 0
 	case w.awaited > w.stored:
 		interval = w.parameters.AwaitedCommitInterval

@@ -25,6 +25,8 @@ type Bindings struct {
 	byIP, byMAC chainIndex
 	seed        maphash.Seed
 	digests     [MaxBindingDigestCount]uint64
+	// digest is the sum of digests.
+	digest uint64
 }
 
 func hashIP(ip fabric.IP) uint64 {
@@ -85,7 +87,7 @@ func (b *Bindings) Get(ip fabric.IP) (binding fabric.Binding, isFound bool) {
 
 func (b *Bindings) addToSummaries(index int) {
 	binding := &b.records[index]
-	b.digests[hashIP(binding.IP)%MaxBindingDigestCount] += computeBindingDigest(binding)
+	b.addDigest(binding.IP, computeBindingDigest(binding))
 	if b.byIP.insert(maphash.Comparable(b.seed, binding.IP), index); !binding.IsWithdrawn() {
 		b.byMAC.insert(maphash.Comparable(b.seed, binding.MAC), index)
 	}
@@ -93,7 +95,7 @@ func (b *Bindings) addToSummaries(index int) {
 
 func (b *Bindings) removeFromSummaries(index int) {
 	binding := &b.records[index]
-	b.digests[hashIP(binding.IP)%MaxBindingDigestCount] -= computeBindingDigest(binding)
+	b.addDigest(binding.IP, -computeBindingDigest(binding))
 	if b.byIP.remove(maphash.Comparable(b.seed, binding.IP), index); !binding.IsWithdrawn() {
 		b.byMAC.remove(maphash.Comparable(b.seed, binding.MAC), index)
 	}
@@ -103,7 +105,7 @@ func (b *Bindings) removeFromSummaries(index int) {
 func (b *Bindings) grow() {
 	capacity := len(b.records) + len(b.records)/4 + minBindingGrowth
 	b.records = append(make([]fabric.Binding, 0, capacity), b.records...)
-	b.byIP, b.byMAC, b.digests = newChainIndex(capacity), newChainIndex(capacity), [MaxBindingDigestCount]uint64{}
+	b.byIP, b.byMAC, b.digests, b.digest = newChainIndex(capacity), newChainIndex(capacity), [MaxBindingDigestCount]uint64{}, 0
 	for index := range b.records {
 		b.addToSummaries(index)
 	}
@@ -161,6 +163,11 @@ func (s *Segment) IsBindingCollectable(binding *fabric.Binding, horizon fabric.T
 	}
 	_, hasOwner := s.Get(binding.MAC)
 	return !hasOwner && binding.Sequence < fabric.Sequence(horizon)
+}
+
+func (b *Bindings) addDigest(ip fabric.IP, digest uint64) {
+	b.digests[hashIP(ip)%MaxBindingDigestCount] += digest
+	b.digest += digest
 }
 
 // GetDigests returns a power of two of digests, or none for the empty set.

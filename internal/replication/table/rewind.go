@@ -17,13 +17,10 @@ func (s *Segment) GetDigest() uint64 { return s.digest }
 
 // GetRootDigest returns the digest of the addresses and bindings together.
 func (s *Segment) GetRootDigest() uint64 {
-	digest := s.digest
-	if s.Bindings != nil {
-		for _, classDigest := range s.Bindings.digests {
-			digest += classDigest
-		}
+	if s.Bindings == nil {
+		return s.digest
 	}
-	return digest
+	return s.digest + s.Bindings.digest
 }
 
 // AppendRecent finds the ranges in which the peer lacks only the latest of changes, which yields the

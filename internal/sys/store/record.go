@@ -27,6 +27,8 @@ const (
 	// originPrefix is the whole key of an empty value that only commit 1 writes. It exposes the
 	// loss of commits from the start of the history.
 	originPrefix = 'o'
+	// networkPrefix: a vrf.Key -> its whole vrf.Record.
+	networkPrefix = 'r'
 
 	revisionFlag = 2
 

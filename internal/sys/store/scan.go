@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -57,6 +59,7 @@ func (db *database) readMetadata() error {
 			metadataCount++
 		case len(key) == 1 && key[0] == originPrefix:
 			hasOrigin = true
+		case key[0] == networkPrefix:
 		default:
 			err = fmt.Errorf("unknown key %x", key)
 		}
@@ -75,12 +78,16 @@ func (db *database) readMetadata() error {
 // scanRecords verifies every record. It calls deliver with the tenant segments in ascending order, and
 // with the bindings in the last part.
 func (db *database) scanRecords(deliver func(part Contents)) (summary scanSummary, err error) {
+	networks, err := db.readNetworks()
+	if err != nil {
+		return summary, err
+	}
 	var loader table.Loader
 	var address fabric.Address
 	pendingCount, lastVNI := 0, fabric.VNI(0)
 	addAddress := func(address *fabric.Address) {
 		if pendingCount >= db.partLength && address.VNI != lastVNI {
-			deliver(Contents{Tables: loader.Finish(), Metadata: db.metadata})
+			deliver(Contents{Tables: loader.Finish(), Networks: networks, Metadata: db.metadata})
 			pendingCount = 0
 		}
 		if loader.Add(address); !address.IsWithdrawn() {
@@ -109,7 +116,7 @@ func (db *database) scanRecords(deliver func(part Contents)) (summary scanSummar
 	if err := db.visitFormat1Addresses(addAddress); err != nil {
 		return summary, err
 	}
-	last := Contents{Tables: loader.Finish(), Metadata: db.metadata}
+	last := Contents{Tables: loader.Finish(), Networks: networks, Metadata: db.metadata}
 	if summary.obsoleteCount, err = db.visitKeys([]byte{bindingPrefix}, []byte{bindingPrefix + 1}, func(key, value []byte) error {
 		binding, err := decodeBinding(key, value)
 		last.Bindings = append(last.Bindings, binding)
@@ -120,4 +127,16 @@ func (db *database) scanRecords(deliver func(part Contents)) (summary scanSummar
 	summary.obsoleteCount += int(db.discardedCount.Load() - discardedBefore)
 	deliver(last)
 	return summary, nil
+}
+
+func (db *database) readNetworks() (records []*vrf.Record, err error) {
+	_, err = db.visitKeys([]byte{networkPrefix}, []byte{networkPrefix + 1}, func(key, value []byte) error {
+		record, rest, err := vrf.DecodeRecord(value)
+		if err != nil || len(rest) > 0 || !bytes.HasPrefix(value, key[1:]) {
+			return fmt.Errorf("invalid network record: key %x, value %x", key, value)
+		}
+		records = append(records, record)
+		return nil
+	})
+	return records, err
 }

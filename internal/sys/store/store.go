@@ -21,6 +21,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -73,6 +74,8 @@ type Contents struct {
 	// Tables holds whole tenant segments, in ascending order of VNI.
 	Tables   []table.Segment
 	Bindings []fabric.Binding
+	// Networks and Metadata are the same in each part.
+	Networks []*vrf.Record
 	Metadata node.StoreMetadata
 }
 
@@ -118,7 +121,7 @@ func Open(directory string, options Options) (*Store, Contents, error) {
 	}
 	var contents Contents
 	isIntact, err := store.Load(func(part Contents) {
-		contents = Contents{append(contents.Tables, part.Tables...), append(contents.Bindings, part.Bindings...), part.Metadata}
+		contents = Contents{append(contents.Tables, part.Tables...), append(contents.Bindings, part.Bindings...), part.Networks, part.Metadata}
 	})
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, store.Close())

@@ -22,6 +22,7 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 	defer writes.Close()
 	if batch.Clear {
 		_ = writes.DeleteRange([]byte{segmentPrefix}, []byte{bindingPrefix + 1}, nil)
+		_ = writes.DeleteRange([]byte{networkPrefix}, []byte{networkPrefix + 1}, nil)
 		clear(db.segments)
 	}
 	db.addChanges(writes, batch.Addresses, batch.Deleted)
@@ -32,6 +33,9 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 	}
 	for _, deleted := range batch.DeletedBindings {
 		_ = writes.Delete(appendBindingKey(key, deleted), nil)
+	}
+	for _, record := range batch.Networks {
+		_ = writes.Set(record.Key.AppendTo([]byte{networkPrefix}), record.AppendTo(nil), nil)
 	}
 	if db.commitNumber == 0 {
 		_ = writes.Set([]byte{originPrefix}, nil, nil)

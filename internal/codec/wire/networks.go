@@ -1,0 +1,87 @@
+package wire
+
+import (
+	"bilvane.example/evpn/internal/core/vrf"
+)
+
+const (
+	subtypeNetworkDigests subtype = iota + 56
+	subtypeNetworkRecords
+	subtypeNetworkAck
+)
+
+// maxNetworkRecordLength exceeds the encoding of every vrf.Record.
+const maxNetworkRecordLength = 2048
+
+// NetworkDigests asks for the buckets of the vrf.Table that differ.
+type NetworkDigests struct {
+	// Digests is the result of vrf.Table.GetDigests.
+	Digests []uint64
+}
+
+// NetworkRecords carries records of the vrf.Table. A long list is encoded as several messages, of which only the last has
+// IsFinal and AckID. The decoder does not reuse the records.
+type NetworkRecords struct {
+	Records []*vrf.Record
+	// IsFinal ends the answer to NetworkDigests.
+	IsFinal bool
+	// AckID, unless it is zero, asks a reflector for a NetworkAck once its disk has the records.
+	AckID uint64
+}
+
+// NetworkAck answers the NetworkRecords with this AckID.
+type NetworkAck struct{ ID uint64 }
+
+func (*NetworkDigests) isMessage() {}
+func (*NetworkRecords) isMessage() {}
+func (*NetworkAck) isMessage()     {}
+
+func appendNetworkMessage(buffer []byte, message Message) []byte {
+	output := writer{buffer: buffer}
+	switch message := message.(type) {
+	case *NetworkDigests:
+		output = output.begin(subtypeNetworkDigests).putBool(len(message.Digests) > 0)
+		for _, digest := range message.Digests {
+			output = output.putInteger(digest, 8)
+		}
+	case *NetworkAck:
+		output = output.begin(subtypeNetworkAck).putInteger(message.ID, 8)
+	case *NetworkRecords:
+		output = output.begin(subtypeNetworkRecords)
+		for _, record := range message.Records {
+			if len(output.buffer)-output.start > maxPayloadLength-maxNetworkRecordLength {
+				output = output.putBool(false).putBool(false).putInteger(0, 8).end().begin(subtypeNetworkRecords)
+			}
+			output = output.putBool(true)
+			output.buffer = record.AppendTo(output.buffer)
+		}
+		output = output.putBool(false).putBool(message.IsFinal).putInteger(message.AckID, 8)
+	}
+	return output.end().buffer
+}
+
+// readNetworkMessage returns nil unless kind is a message of this file.
+func readNetworkMessage(input *reader, kind subtype) Message {
+	switch kind {
+	case subtypeNetworkDigests:
+		message := &NetworkDigests{}
+		if input.readBool() {
+			for range vrf.BucketCount {
+				message.Digests = append(message.Digests, input.readInteger(8))
+			}
+		}
+		return message
+	case subtypeNetworkAck:
+		return &NetworkAck{ID: input.readInteger(8)}
+	case subtypeNetworkRecords:
+		message := &NetworkRecords{}
+		for input.readBool() {
+			record, rest, err := vrf.DecodeRecord(input.data)
+			input.require(err == nil)
+			message.Records, input.data = append(message.Records, record), rest
+		}
+		message.IsFinal, message.AckID = input.readBool(), input.readInteger(8)
+		return message
+	}
+	return nil
+}

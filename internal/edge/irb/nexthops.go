@@ -1,0 +1,226 @@
+package irb
+
+import (
+	"cmp"
+	"net/netip"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
+)
+
+type hopKind uint8
+
+const (
+	hopNone hopKind = iota
+	// hopGateway is an address of the gateway itself.
+	hopGateway
+	// hopUnresolved is a host of tenant whose record the switch lacks.
+	hopUnresolved
+	// hopHost is mac in tenant.
+	hopHost
+	// hopExternal is the Router's MAC mac of vtep, in the L3 VNI vni.
+	hopExternal
+)
+
+// nextHop is the result of a lookup in a network.
+type nextHop struct {
+	kind   hopKind
+	vni    fabric.VNI
+	mac    fabric.MAC
+	tenant *tenants.Segment
+	vtep   *paths.Remote
+	// ip is the address to search for, if a hopUnresolved has one.
+	ip fabric.IP
+	// isUsable means that the switch has a path. isStable means that the choice depends only on the networks and on tenant.
+	isUsable, isStable bool
+	// preference, and then weight, order the next hops of one prefix.
+	preference, weight uint64
+}
+
+// vmPreference puts the VMs of a prefix above its external routes.
+const vmPreference = 1<<64 - 1
+
+func (hop *nextHop) isBetter(other *nextHop) bool {
+	switch {
+	case hop.kind == hopNone || other.kind == hopNone:
+		return hop.kind != hopNone
+	case hop.isUsable != other.isUsable:
+		return hop.isUsable
+	}
+	return cmp.Or(cmp.Compare(hop.preference, other.preference), cmp.Compare(hop.weight, other.weight)) > 0
+}
+
+// selectNextHop takes the longest match that has a usable next hop, or else the longest that has any. The weights are
+// those of rendezvous hashing, so the loss of one next hop moves only its own flows.
+func (r *Router) selectNextHop(now fabric.Instant, q *request, destination netip.Addr) (lastResort nextHop) {
+	for maxBits, isFirst := destination.BitLen(), true; ; isFirst = false {
+		prefix, records := r.Networks.FindMatch(q.network, destination, maxBits)
+		switch {
+		case len(records) == 0:
+			return lastResort
+		case records[0].Kind == vrf.KindSubnet && lastResort.kind != hopNone:
+			return lastResort
+		case records[0].Kind == vrf.KindSubnet:
+			hop := r.findHost(now, q.network, records[0], destination)
+			hop.isStable = hop.isStable && isFirst
+			return hop
+		case isFirst && prefix.Bits() > 0 && r.isGateway(q.network, destination):
+			return nextHop{kind: hopGateway}
+		}
+		best, flowHash := nextHop{}, packet.HashFlow(q.frame)
+		for _, record := range records {
+			if candidate := r.getCandidate(now, q, record, flowHash); candidate.isBetter(&best) {
+				best = candidate
+			}
+		}
+		if best.isUsable {
+			// Without an alternative the state of the rack does not matter.
+			_, shorter := r.Networks.FindMatch(q.network, destination, prefix.Bits()-1)
+			best.isStable = isFirst && len(records) == 1 && len(shorter) == 0 && records[0].Kind == vrf.KindDeclaration
+			return best
+		}
+		if maxBits = prefix.Bits() - 1; lastResort.kind == hopNone {
+			lastResort = best
+		}
+	}
+}
+
+// findSubnetRecord returns the subnet of network that contains address, or nil.
+func (r *Router) findSubnetRecord(network vrf.NetworkID, address netip.Addr) *vrf.Record {
+	for maxBits := address.BitLen(); ; {
+		prefix, records := r.Networks.FindMatch(network, address, maxBits)
+		if len(records) == 0 {
+			return nil
+		}
+		if maxBits = prefix.Bits() - 1; records[0].Kind == vrf.KindSubnet {
+			return records[0]
+		}
+	}
+}
+
+func (r *Router) isGateway(network vrf.NetworkID, address netip.Addr) bool {
+	record := r.findSubnetRecord(network, address)
+	return record != nil && record.Value.(*vrf.Subnet).IsGateway(address)
+}
+
+// findHost resolves address in the subnet of record, which may be nil.
+func (r *Router) findHost(now fabric.Instant, network vrf.NetworkID, record *vrf.Record, address netip.Addr) nextHop {
+	if record == nil {
+		return nextHop{}
+	}
+	subnet := r.findSubnet(fabric.VNI(record.Index))
+	switch {
+	case subnet == nil || subnet.Network != network || !vrf.IsHostAddress(subnet.FindGateway(address), address):
+		return nextHop{}
+	case subnet.IsGateway(address):
+		return nextHop{kind: hopGateway}
+	}
+	hop := nextHop{kind: hopUnresolved, vni: subnet.VNI, tenant: r.importSegment(now, subnet.VNI), ip: address.As16()}
+	if hop.tenant == nil {
+		return nextHop{}
+	}
+	if !r.isIPResolved(now, hop.tenant, hop.ip) {
+		return hop
+	}
+	if binding, location := hop.tenant.ResolveIP(hop.ip); location != fabric.NoRack {
+		hop.kind, hop.mac, hop.isStable = hopHost, binding.MAC, true
+	} else if hop.mac = findLastOwner(hop.tenant, hop.ip); hop.mac != 0 {
+		// A paused guest loses its binding, but a bridged sender would still have its MAC.
+		hop.kind = hopHost
+		r.searchHost(now, network, &hop)
+	}
+	return hop
+}
+
+// findLastOwner returns the live MAC that had ip last, or zero.
+func findLastOwner(tenant *tenants.Segment, ip fabric.IP) fabric.MAC {
+	binding, _ := tenant.Bindings.Get(ip)
+	indexed, _ := tenant.FindOwner(ip.ToIPv4())
+	if location, _ := tenant.GetLocation(binding.MAC); location != fabric.NoRack && (indexed.MAC == 0 || binding.Sequence > indexed.Sequence) {
+		return binding.MAC
+	}
+	return indexed.MAC
+}
+
+// importSegment returns nil only for a trace, which joins nothing.
+func (r *Router) importSegment(now fabric.Instant, vni fabric.VNI) *tenants.Segment {
+	if r.IsTracing {
+		return r.Tenants.Find(vni)
+	}
+	return r.Tenants.Join(now, vni)
+}
+
+func (r *Router) isIPResolved(_ fabric.Instant, tenant *tenants.Segment, _ fabric.IP) bool {
+	return tenant.IsComplete()
+}
+
+func (r *Router) isMACResolved(_ fabric.Instant, tenant *tenants.Segment, _ fabric.MAC) bool {
+	return tenant.IsComplete()
+}
+
+// getCandidate returns the next hop of a declaration or an external route, which may be hopNone.
+func (r *Router) getCandidate(now fabric.Instant, q *request, record *vrf.Record, flowHash uint64) (hop nextHop) {
+	switch value := record.Value.(type) {
+	case *vrf.Declaration:
+		hop = r.findDeclaredVM(now, q, value.VM, fabric.RackID(record.Owner))
+		hop.preference = vmPreference
+	case *vrf.ExternalRoute:
+		hop = r.findExternalHop(now, q, value)
+		hop.preference = value.Preference
+	}
+	identity := uint64(hop.mac) ^ uint64(hop.vni)<<40
+	if hop.vtep != nil {
+		identity = uint64(hop.vtep.ID)
+	}
+	hop.weight = packet.Mix(flowHash ^ packet.Mix(identity))
+	return hop
+}
+
+func (r *Router) findDeclaredVM(now fabric.Instant, q *request, vm fabric.Key, rack fabric.RackID) nextHop {
+	if subnet := r.findSubnet(vm.VNI); subnet == nil || subnet.Network != q.network || vm == (fabric.Key{VNI: q.vni, MAC: packet.GetSource(q.frame)}) {
+		return nextHop{}
+	}
+	hop := nextHop{kind: hopUnresolved, vni: vm.VNI, mac: vm.MAC, tenant: r.importSegment(now, vm.VNI), isUsable: true}
+	if hop.tenant == nil {
+		return nextHop{}
+	}
+	if !r.isMACResolved(now, hop.tenant, vm.MAC) {
+		return hop
+	}
+	if location, _ := hop.tenant.GetLocation(vm.MAC); location != rack {
+		return nextHop{}
+	}
+	hop.kind, hop.isUsable = hopHost, r.hasPath(rack)
+	return hop
+}
+
+func (r *Router) hasPath(id fabric.RackID) bool {
+	rack := r.Paths.GetOrCreateRack(id)
+	if rack.GetWorkingLink() != nil {
+		return true
+	}
+	member := r.Paths.SelectNextHop(rack, r.Config.RouterID, 0)
+	return member != nil && member.IsReachable()
+}
+
+// findExternalHop never returns a packet from a third-party switch to one, so two default routes form no loop.
+func (r *Router) findExternalHop(now fabric.Instant, q *request, route *vrf.ExternalRoute) nextHop {
+	vtep := r.Paths.FindRemote(route.VTEP)
+	switch {
+	case vtep == nil || !vtep.Endpoint.IsThirdParty() || r.Networks.FindL3Network(route.VNI) != q.network:
+		return nextHop{}
+	case route.GatewayIP.IsValid():
+		hop := r.findHost(now, q.network, r.findSubnetRecord(q.network, route.GatewayIP), route.GatewayIP)
+		if hop.kind == hopGateway {
+			return nextHop{}
+		}
+		hop.isUsable = hop.kind == hopHost
+		return hop
+	case q.vtep != nil:
+		return nextHop{}
+	}
+	return nextHop{kind: hopExternal, vni: route.VNI, mac: route.RouterMAC, vtep: vtep, isUsable: vtep.IsReachable()}
+}

@@ -1,0 +1,147 @@
+package irb
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
+)
+
+// The gateway finds a silent host with the search probe, whose answer any switch takes as a claim. So the record arrives
+// through a reflector, whichever link the answer takes.
+
+const (
+	// A host gets a probe every searchInterval until searchTimeout, as from Linux.
+	searchInterval, searchTimeout = time.Second, 3 * time.Second
+	// retryInterval bounds the scans of the searches.
+	retryInterval = 2 * time.Millisecond
+	// The limits of a network bound the probes that a scan of its subnets causes.
+	maxSearches, maxSearchesPerNetwork = 4096, 256
+	maxFrames, maxFramesPerNetwork     = 4096, 1024
+	// maxFramesPerHost does not apply while the table of the tenant segment is on its way.
+	maxFramesPerHost = 16
+)
+
+// search is the wait for one IP of a tenant segment, or with a zero IP for its table.
+type search struct {
+	key     fabric.BindingKey
+	network vrf.NetworkID
+	// digest and isResolved are what the tenant segment had at the last attempt.
+	digest             uint64
+	isResolved         bool
+	probeAt, expiresAt fabric.Instant
+	frames             []request
+}
+
+type pendingUsage struct{ searchCount, frameCount int }
+
+type pendingQueue struct {
+	searches []*search
+	byKey    map[fabric.BindingKey]*search
+	// usage has an entry per network, and their sum under zero.
+	usage   map[vrf.NetworkID]pendingUsage
+	retryAt fabric.Instant
+}
+
+func (queue *pendingQueue) addUsage(network vrf.NetworkID, searchCount, frameCount int) {
+	for _, id := range [...]vrf.NetworkID{0, network} {
+		usage := queue.usage[id]
+		if queue.usage[id] = (pendingUsage{usage.searchCount + searchCount, usage.frameCount + frameCount}); queue.usage[id] == (pendingUsage{}) {
+			delete(queue.usage, id)
+		}
+	}
+}
+
+// searchHost returns the search for hop.ip, which it starts if necessary, or nil past a limit.
+func (r *Router) searchHost(now fabric.Instant, network vrf.NetworkID, hop *nextHop) *search {
+	queue, key := &r.pending, fabric.BindingKey{VNI: hop.vni, IP: hop.ip}
+	if current := queue.byKey[key]; current != nil || r.IsTracing {
+		return current
+	}
+	if queue.usage[0].searchCount >= maxSearches || queue.usage[network].searchCount >= maxSearchesPerNetwork {
+		return nil
+	}
+	if queue.byKey == nil {
+		queue.byKey, queue.usage = map[fabric.BindingKey]*search{}, map[vrf.NetworkID]pendingUsage{}
+	}
+	started := &search{key: key, network: network, digest: hop.tenant.GetRootDigest(), probeAt: now, expiresAt: now.Add(searchTimeout)}
+	queue.searches, queue.byKey[key] = append(queue.searches, started), started
+	queue.addUsage(network, 1, 0)
+	return started
+}
+
+// holdFrame queues q until hop is resolved. A cut-off switch would get no record, so it holds nothing.
+func (r *Router) holdFrame(now fabric.Instant, q *request, hop *nextHop) {
+	if r.IsTracing || !r.IsOnline && r.IsLearning || now.Sub(q.arrivedAt) >= searchTimeout {
+		r.rejectFrame(now, q, node.DropUnknownAddress, packet.ICMPHostUnreachable)
+		return
+	}
+	queue, current := &r.pending, r.searchHost(now, q.network, hop)
+	if current == nil || current.isResolved && len(current.frames) >= maxFramesPerHost ||
+		queue.usage[0].frameCount >= maxFrames || queue.usage[current.network].frameCount >= maxFramesPerNetwork {
+		r.dropFrame(now, q.frame, node.DropUnknownAddress)
+		return
+	}
+	held := *q
+	held.frame = slices.Clone(q.frame)
+	current.frames = append(current.frames, held)
+	queue.addUsage(current.network, 0, 1)
+}
+
+// advancePending has no deadline for a probe or a timeout, because BFD wakes the switch often enough.
+func (r *Router) advancePending(now fabric.Instant) fabric.Instant {
+	queue := &r.pending
+	if len(queue.searches) == 0 {
+		return fabric.Never
+	}
+	if now < queue.retryAt {
+		return queue.retryAt
+	}
+	queue.retryAt = now.Add(retryInterval)
+	// A retry may start further searches, so the finished ones are removed afterwards.
+	for _, current := range queue.searches {
+		r.advanceSearch(now, current)
+	}
+	if queue.searches = slices.DeleteFunc(queue.searches, func(current *search) bool { return queue.byKey[current.key] != current }); len(queue.searches) == 0 {
+		*queue = pendingQueue{}
+	}
+	return fabric.Never
+}
+
+func (r *Router) advanceSearch(now fabric.Instant, current *search) {
+	queue, tenant, hasIP := &r.pending, r.Tenants.Join(now, current.key.VNI), current.key.IP != fabric.IP{}
+	isResolved, isFound := tenant.IsComplete(), false
+	if hasIP {
+		isResolved = r.isIPResolved(now, tenant, current.key.IP)
+	}
+	hasChanged, isExpired := isResolved != current.isResolved || tenant.GetRootDigest() != current.digest, now >= current.expiresAt
+	current.isResolved, current.digest = isResolved, tenant.GetRootDigest()
+	if hasChanged && hasIP && isResolved {
+		_, location := tenant.ResolveIP(current.key.IP)
+		isFound = location != fabric.NoRack
+	}
+	if !isExpired && !isFound && (hasIP || !hasChanged) {
+		if hasIP && isResolved && now >= current.probeAt && r.IsOnline {
+			current.probeAt = now.Add(searchInterval)
+			r.Counters.HostSearches++
+			r.output = packet.AppendIPProbe(r.output[:0], packet.GetSearchProbe(), fabric.BroadcastMAC, current.key.IP)
+			r.Forwarder.FloodFrame(now, tenant, &packet.Packet{VNI: current.key.VNI, Ingress: r.Config.RouterID, Frame: r.output})
+		}
+		return
+	}
+	delete(queue.byKey, current.key)
+	queue.addUsage(current.network, -1, -len(current.frames))
+	for index := range current.frames {
+		if q := &current.frames[index]; isExpired {
+			r.rejectFrame(now, q, node.DropUnknownAddress, packet.ICMPHostUnreachable)
+		} else {
+			r.route(now, q)
+		}
+	}
+}
+
+// CountHeld returns the number of frames that wait for a host.
+func (r *Router) CountHeld() int { return r.pending.usage[0].frameCount }

@@ -1,0 +1,129 @@
+package irb
+
+import (
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/edge/links"
+)
+
+const (
+	// pollInterval is how often a switch asks a rack that has not reported.
+	pollInterval = 500 * time.Millisecond
+	// maxPageRequests bounds the burst that answers one report.
+	maxPageRequests = 4
+)
+
+// rackExchange is the state of the exchange of vrf.LinkEntry with this switch's racks.
+type rackExchange struct {
+	// contradicted has the version of each VNI for which a rack has learned, from another switch, that its network has changed.
+	contradicted map[fabric.VNI]fabric.Sequence
+	// hasReported holds the racks that have sent their digests since the last poll.
+	hasReported map[fabric.RackID]bool
+	pollAt      fabric.Instant
+}
+
+func (r *Router) isContradicted(vni fabric.VNI) bool {
+	version, isListed := r.racks.contradicted[vni]
+	if isListed && r.Networks.GetSubnetState(vni).Version >= version {
+		delete(r.racks.contradicted, vni)
+		return false
+	}
+	return isListed
+}
+
+// ReceiveReport handles a packet.KindRouting from the rack of l.
+func (r *Router) ReceiveReport(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	entries, err := vrf.DecodeLinkEntries(p.Body)
+	if err != nil {
+		r.Drops[node.DropMalformed]++
+		return
+	}
+	var answers []vrf.LinkEntry
+	var records []*vrf.Record
+	for _, entry := range entries {
+		switch entry := entry.(type) {
+		case vrf.SubnetState:
+			answers = r.compareSubnet(l, &entry, answers)
+		case vrf.SlotDigests:
+			answers = r.compareDigests(l, entry, answers)
+		case vrf.Slot:
+			records = r.compareSlot(now, l, entry, records)
+		}
+	}
+	if len(records) > 0 {
+		r.SendRecords(records)
+	}
+	r.sendEntries(l, answers)
+}
+
+func (r *Router) compareSubnet(l *links.Link, reported *vrf.SubnetState, answers []vrf.LinkEntry) []vrf.LinkEntry {
+	if !l.IsPermitted(reported.VNI) {
+		return answers
+	}
+	own := r.Networks.GetSubnetState(reported.VNI)
+	own.IsCurrent = r.HasTable && r.IsMeshComplete()
+	if reported.Version > max(own.Version, r.racks.contradicted[own.VNI]) && reported.Network != own.Network && own.Network != 0 {
+		if r.racks.contradicted == nil {
+			r.racks.contradicted = map[fabric.VNI]fabric.Sequence{}
+		}
+		r.racks.contradicted[own.VNI] = reported.Version
+		r.ClearFlows()
+	}
+	if own.IsEqual(reported) || !own.Replaces(reported) {
+		return answers
+	}
+	return append(answers, own)
+}
+
+func (r *Router) compareDigests(l *links.Link, reported vrf.SlotDigests, answers []vrf.LinkEntry) []vrf.LinkEntry {
+	own, requestCount := r.Networks.GetSlotDigests(l.Rack), 0
+	if r.racks.hasReported != nil {
+		r.racks.hasReported[l.Rack] = true
+	}
+	pageCount := max(len(own), len(reported))
+	if !r.IsOnline || pageCount == 0 {
+		return answers
+	}
+	// A page that stays different, for a refused declaration, must not hide the others.
+	for offset, first := 0, r.Random.IntN(pageCount); offset < pageCount && requestCount < maxPageRequests; offset++ {
+		if page := (first + offset) % pageCount; own.Get(page) != reported.Get(page) {
+			answers, requestCount = append(answers, vrf.PageRequest{Page: page}), requestCount+1
+		}
+	}
+	return answers
+}
+
+// compareSlot changes no table. The record takes effect when a reflector returns it.
+func (r *Router) compareSlot(now fabric.Instant, l *links.Link, slot vrf.Slot, records []*vrf.Record) []*vrf.Record {
+	var value vrf.Value
+	if slot.Declaration != nil && l.IsPermitted(slot.Declaration.VM.VNI) {
+		value = slot.Declaration
+	}
+	if key := vrf.GetDeclarationKey(l.Rack, slot.Index); r.IsOnline && !vrf.IsEqual(value, r.Networks.GetValue(key)) {
+		return append(records, r.Networks.MakeSuccessor(r.Clock.Read(now), key, value))
+	}
+	return records
+}
+
+// pollRacks starts the reports of a rack process that has restarted, or that has had no port.
+func (r *Router) pollRacks(now fabric.Instant) {
+	if now < r.racks.pollAt {
+		return
+	}
+	for _, l := range r.Links.List() {
+		if !r.racks.hasReported[l.Rack] && l.IsWorking() {
+			r.sendEntries(l, []vrf.LinkEntry{vrf.ReportRequest{}})
+		}
+	}
+	r.racks.hasReported, r.racks.pollAt = map[fabric.RackID]bool{}, now.Add(pollInterval)
+}
+
+func (r *Router) sendEntries(l *links.Link, entries []vrf.LinkEntry) {
+	for _, body := range vrf.EncodeLinkEntries(entries) {
+		r.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindRouting, Rack: l.Rack, Body: body})
+	}
+}

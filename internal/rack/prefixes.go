@@ -1,0 +1,121 @@
+package rack
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/vrf"
+)
+
+// ErrPrefixCount is an error of AddVM and UpdatePort.
+var ErrPrefixCount = fmt.Errorf("the rack has no room for the prefixes: it has %d slots, each for %d prefixes of one VM", vrf.MaxRackSlots, vrf.MaxPrefixesPerSlot)
+
+// prefixTable holds the declarations of one rack, from the attach of each VM, even as inactive, until it has left.
+type prefixTable struct {
+	// slots has nil for each of freeSlots.
+	slots     []*vrf.Declaration
+	freeSlots []int
+	byVM      map[fabric.Key][]int
+	digests   vrf.SlotDigests
+	// changed holds the slots that the switches have not been sent.
+	changed []int
+	// departed holds the VMs that have left in a prepared migration. Until that ends, a switch may still route to them here.
+	departed []fabric.Key
+}
+
+func countSlots(prefixes []netip.Prefix) int {
+	return (len(prefixes) + vrf.MaxPrefixesPerSlot - 1) / vrf.MaxPrefixesPerSlot
+}
+
+// checkRoom returns an error unless setPrefixes can take prefixes.
+func (table *prefixTable) checkRoom(key fabric.Key, prefixes []netip.Prefix) error {
+	if len(table.slots)-len(table.freeSlots)-len(table.byVM[key])+countSlots(prefixes) > vrf.MaxRackSlots {
+		return ErrPrefixCount
+	}
+	return nil
+}
+
+// setPrefixes replaces the declarations of the VM with key.
+func (table *prefixTable) setPrefixes(key fabric.Key, prefixes []netip.Prefix) {
+	slots, count := table.byVM[key], countSlots(prefixes)
+	if len(slots)+count == 0 {
+		return
+	}
+	table.departed = slices.DeleteFunc(table.departed, func(other fabric.Key) bool { return other == key })
+	for ; len(slots) > count; slots = slots[:len(slots)-1] {
+		table.setSlot(slots[len(slots)-1], nil)
+		table.freeSlots = append(table.freeSlots, slots[len(slots)-1])
+	}
+	for len(slots) < count {
+		slots = append(slots, table.takeSlot())
+	}
+	for index, slot := range slots {
+		rest := prefixes[index*vrf.MaxPrefixesPerSlot:]
+		table.setSlot(slot, &vrf.Declaration{VM: key, Prefixes: rest[:min(len(rest), vrf.MaxPrefixesPerSlot)]})
+	}
+	if table.byVM == nil {
+		table.byVM = map[fabric.Key][]int{}
+	}
+	if table.byVM[key] = slots; count == 0 {
+		delete(table.byVM, key)
+	}
+}
+
+func (table *prefixTable) takeSlot() (slot int) {
+	if last := len(table.freeSlots) - 1; last >= 0 {
+		slot, table.freeSlots = table.freeSlots[last], table.freeSlots[:last]
+		return slot
+	}
+	table.slots = append(table.slots, nil)
+	return len(table.slots) - 1
+}
+
+func (table *prefixTable) setSlot(slot int, declaration *vrf.Declaration) {
+	for _, toggled := range [...]*vrf.Declaration{table.slots[slot], declaration} {
+		if toggled != nil {
+			table.digests.Toggle(slot, toggled)
+		}
+	}
+	table.slots[slot], table.changed = declaration, append(table.changed, slot)
+}
+
+// removeVM follows the end of the hosting of key.
+func (table *prefixTable) removeVM(key fabric.Key, migrations *migrationTable) {
+	if table.byVM[key] != nil && migrations.findDeparture(key) != nil {
+		table.departed = append(table.departed, key)
+	} else {
+		table.setPrefixes(key, nil)
+	}
+}
+
+func (table *prefixTable) releaseDeparted(migrations *migrationTable) {
+	for _, key := range slices.Clone(table.departed) {
+		if migrations.findDeparture(key) == nil {
+			table.setPrefixes(key, nil)
+		}
+	}
+}
+
+// maxPushedSlots bounds the datagrams of one Advance. The switches find the other changes by the digests.
+const maxPushedSlots = 2 * vrf.SlotsPerPage
+
+func (table *prefixTable) takeChanges(entries []vrf.LinkEntry) []vrf.LinkEntry {
+	for _, slot := range table.changed[:min(len(table.changed), maxPushedSlots)] {
+		entries = append(entries, vrf.Slot{Index: slot, Declaration: table.slots[slot]})
+	}
+	table.changed = nil
+	return entries
+}
+
+func (table *prefixTable) appendPage(entries []vrf.LinkEntry, page int) []vrf.LinkEntry {
+	for index := page * vrf.SlotsPerPage; index < (page+1)*vrf.SlotsPerPage; index++ {
+		slot := vrf.Slot{Index: index}
+		if index < len(table.slots) {
+			slot.Declaration = table.slots[index]
+		}
+		entries = append(entries, slot)
+	}
+	return entries
+}

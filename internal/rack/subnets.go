@@ -1,0 +1,243 @@
+package rack
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/dhcp"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/link/mtu"
+)
+
+// A rack knows the subnets of its ports. It protects their gateways, serves DHCP, and tells a switch that is cut off
+// what another has told it (journal/routing-isolation.md).
+
+const (
+	// reportInterval is a quarter of the time that a reflector waits before it gives a VNI to another network.
+	reportInterval = 250 * time.Millisecond
+	// advertisementInterval lets a guest miss several router advertisements.
+	advertisementInterval = dhcp.RouterLifetime / 9
+	// A port gets dhcpRate answers a second.
+	dhcpRate, dhcpBurst = 20, 40
+)
+
+// Router is the part of a Host that knows networks.
+type Router struct {
+	host          *Host
+	observeSubnet SubnetObserver
+}
+
+// routingState is the part of a Router that belongs to one rack.
+type routingState struct {
+	// hasNetworks follows a vrf.ReportRequest. In a fabric without networks a rack reports nothing.
+	hasNetworks bool
+	subnets     map[fabric.VNI]vrf.SubnetState
+	prefixes    prefixTable
+	// newVNIs holds the tenant segments that have got their first port since the last report.
+	newVNIs               []fabric.VNI
+	reportAt, advertiseAt fabric.Instant
+}
+
+// addPort follows the creation of port.
+func (state *routingState) addPort(ports *portTable, port *attachedPort) {
+	if state.hasNetworks && len(ports.byVNI[port.key.VNI]) == 1 {
+		state.newVNIs = append(state.newVNIs, port.key.VNI)
+	}
+}
+
+// advance reports no deadline, because BFD wakes the host often enough.
+func (router *Router) advance(now fabric.Instant, rack *rack) {
+	state := &rack.routing
+	if !state.hasNetworks && len(state.subnets)+len(state.prefixes.slots) == 0 {
+		return
+	}
+	var entries []vrf.LinkEntry
+	vnis := state.newVNIs
+	if now >= state.reportAt {
+		state.reportAt, vnis = now.Add(reportInterval), slices.Sorted(maps.Keys(rack.ports.byVNI))
+		state.prefixes.releaseDeparted(&rack.migrations)
+		router.forgetUnusedSubnets(rack)
+		entries = append(entries, state.prefixes.digests)
+		// A rack with nothing to report waits for the next request.
+		state.hasNetworks = len(vnis) > 0
+	}
+	for _, vni := range vnis {
+		entries = append(entries, rack.getSubnetState(vni))
+	}
+	state.newVNIs, entries = nil, state.prefixes.takeChanges(entries)
+	for index := range rack.links {
+		router.sendEntries(rack, &rack.links[index], entries)
+	}
+	if now >= state.advertiseAt {
+		state.advertiseAt = now.Add(advertisementInterval)
+		for _, vni := range slices.Sorted(maps.Keys(state.subnets)) {
+			router.advertiseRouter(rack, state.subnets[vni], dhcp.RouterLifetime)
+		}
+	}
+}
+
+func (router *Router) forgetUnusedSubnets(rack *rack) {
+	for vni := range rack.routing.subnets {
+		if rack.ports.byVNI[vni] == nil {
+			delete(rack.routing.subnets, vni)
+			router.observeSubnet(rack.id, vni, nil)
+		}
+	}
+}
+
+func (rack *rack) getSubnetState(vni fabric.VNI) vrf.SubnetState {
+	state := rack.routing.subnets[vni]
+	state.VNI = vni
+	return state
+}
+
+func (router *Router) sendEntries(rack *rack, link *link, entries []vrf.LinkEntry) {
+	if len(entries) == 0 || !link.session.IsUp() {
+		return
+	}
+	for _, body := range vrf.EncodeLinkEntries(entries) {
+		router.host.sendPacket(link, &packet.Packet{Kind: packet.KindRouting, Rack: rack.id, Body: body})
+	}
+}
+
+// handleAnswer handles a packet.KindRouting from the switch of link.
+func (router *Router) handleAnswer(rack *rack, link *link, body []byte) {
+	entries, err := vrf.DecodeLinkEntries(body)
+	if err != nil {
+		router.host.counters.Malformed++
+	}
+	var replies []vrf.LinkEntry
+	for _, entry := range entries {
+		switch entry := entry.(type) {
+		case vrf.SubnetState:
+			router.applySubnet(rack, entry)
+		case vrf.PageRequest:
+			replies = rack.routing.prefixes.appendPage(replies, entry.Page)
+		case vrf.ReportRequest:
+			rack.routing.hasNetworks = true
+		}
+	}
+	router.sendEntries(rack, link, replies)
+}
+
+func (router *Router) applySubnet(rack *rack, received vrf.SubnetState) {
+	known := rack.getSubnetState(received.VNI)
+	if rack.ports.byVNI[received.VNI] == nil || !received.Replaces(&known) || received.IsEqual(&known) {
+		return
+	}
+	if received.Subnet == nil || !received.Subnet.HasDHCP || known.Subnet != nil && !slices.Equal(known.Subnet.Gateways, received.Subnet.Gateways) {
+		router.advertiseRouter(rack, known, 0)
+	}
+	rack.setSubnetState(received)
+	rack.routing.newVNIs = append(rack.routing.newVNIs, received.VNI)
+	router.advertiseRouter(rack, received, dhcp.RouterLifetime)
+	router.observeSubnet(rack.id, received.VNI, vrf.EncodeLinkEntries([]vrf.LinkEntry{received})[0])
+}
+
+func (rack *rack) setSubnetState(state vrf.SubnetState) {
+	if rack.routing.subnets == nil {
+		rack.routing.subnets = map[fabric.VNI]vrf.SubnetState{}
+	}
+	state.IsCurrent = false
+	rack.routing.subnets[state.VNI] = state
+}
+
+// admitFrame removes the network's tag from a frame of a link, and reports false if the rack knows that vni is not in that network.
+func (rack *rack) admitFrame(vni fabric.VNI, frame []byte) (isRouted, isAdmitted bool) {
+	network := packet.RemoveNetworkTag(frame)
+	if network == 0 {
+		return false, true
+	}
+	known := rack.routing.subnets[vni]
+	return true, known.Network == network || known.Version == 0
+}
+
+// claimsGateway reports whether frame, from port, maps an address of the gateway to a MAC.
+func (rack *rack) claimsGateway(port *attachedPort, frame []byte) bool {
+	if len(rack.routing.subnets) == 0 {
+		return false
+	}
+	claim := packet.DecodeIPClaim(frame)
+	if claim.Kind == packet.NoClaim || claim.Kind == packet.ClaimByDetection {
+		return false
+	}
+	subnet := rack.routing.subnets[port.key.VNI].Subnet
+	return subnet != nil && subnet.IsGateway(claim.IP.Addr())
+}
+
+func (router *Router) makeOffer(rack *rack, port *attachedPort, subnet *vrf.Subnet) *dhcp.Offer {
+	offer := &dhcp.Offer{Subnet: subnet, MAC: port.key.MAC, Declared: port.policy.IPs, MTU: mtu.GetGuestMTU(router.host.underlayMTU)}
+	if _, entry := rack.vms.findHosted(port.key); entry != nil && entry.ip != 0 {
+		offer.Declared = slices.Concat([]fabric.IP{entry.ip.ToIP()}, offer.Declared)
+	}
+	return offer
+}
+
+// answerRequest serves DHCP and router solicitations, and reports whether it has consumed frame.
+func (router *Router) answerRequest(now fabric.Instant, rack *rack, port *attachedPort, frame []byte) (isServed bool) {
+	if destination := packet.GetDestination(frame); len(rack.routing.subnets) == 0 || !destination.IsMulticast() && destination != vrf.GatewayMAC {
+		return false
+	}
+	isSolicitation := packet.IsRouterSolicitation(frame)
+	if !isSolicitation && !dhcp.IsRequest(frame) {
+		return false
+	}
+	subnet := rack.routing.subnets[port.key.VNI].Subnet
+	if subnet == nil || !subnet.HasDHCP {
+		return false
+	}
+	bucket, hasToken := port.dhcpBucket.Take(now, dhcpRate, dhcpBurst)
+	if !hasToken {
+		return false
+	}
+	port.dhcpBucket = bucket
+	var reply []byte
+	offer := router.makeOffer(rack, port, subnet)
+	if isSolicitation {
+		// A router of the tenant may answer too.
+		reply = offer.AppendAdvertisement(nil, !port.policy.IsRestrictive(), dhcp.RouterLifetime)
+	} else {
+		reply, isServed = offer.Answer(frame)
+	}
+	if len(reply) > 0 {
+		router.host.counters.DHCPAnswered++
+		router.host.bridge.writeToPort(port, reply)
+	}
+	return isServed
+}
+
+// advertiseRouter sends a router advertisement to each active port of state, if that has DHCP.
+func (router *Router) advertiseRouter(rack *rack, state vrf.SubnetState, lifetime time.Duration) {
+	if state.Subnet == nil || !state.Subnet.HasDHCP {
+		return
+	}
+	for _, port := range rack.ports.byVNI[state.VNI] {
+		frame := router.makeOffer(rack, port, state.Subnet).AppendAdvertisement(nil, !port.policy.IsRestrictive(), lifetime)
+		if len(frame) > 0 && rack.vms.findActive(port.key) != nil {
+			router.host.bridge.writeToPort(port, frame)
+		}
+	}
+}
+
+// SubnetObserver is called with each new state of a subnet, in the form that RestoreSubnet takes, or with nil once the rack has no port in it.
+type SubnetObserver func(rack fabric.RackID, vni fabric.VNI, state []byte)
+
+// SetSubnetObserver replaces the observer.
+func (router *Router) SetSubnetObserver(observe SubnetObserver) { router.observeSubnet = observe }
+
+// RestoreSubnet takes over a subnet of an earlier process before the first Advance, and reports whether the rack and state are valid.
+func (router *Router) RestoreSubnet(id fabric.RackID, state []byte) (isValid bool) {
+	entries, _ := vrf.DecodeLinkEntries(state)
+	rack := router.host.racksByID[id]
+	if len(entries) != 1 || rack == nil {
+		return false
+	}
+	restored, isValid := entries[0].(vrf.SubnetState)
+	if isValid {
+		rack.setSubnetState(restored)
+	}
+	return isValid
+}
