@@ -53,7 +53,27 @@ The first build had gaps, and kept every record without evidence whose rack had 
 - **Postponing those of a switch that knows no floor.** `new-history-hides-copy-of-returning-switch` needs such a copy within 1 s, and `TestCollectedAddressDoesNotReturnThroughEmptyReflectors` forbids one.
   The reflector's inputs differ only in that floor, so this is a choice and no proof.
 
-## What remains
+## The switches remember their racks' answers
+
+The next section describes the state before this change. It had left one option untried, to store the racks' answers. A reflector's are in memory, and the restart that makes the gap also erases them.
+But a switch of the rack knows the same: when its link last worked for 1.5 s while it served. If that was at least 1.5 s after the record was held, and the switch lacks the record, the VM had left.
+This is the existing rule of a rack's denial, from a second witness, so the record still leaves only on evidence. It costs 16 bytes a link and one message, and replaces only merges without evidence.
+
+| change, in this order | `…-from-a-gap`, wrong of 30 streams | `…-from-old-disks` | the explorer with five events |
+|---|---|---|---|
+| none | 30 | 18 | fails in 39 steps |
+| the RackDenial | 0 | 18: the rack's switch returns after the merge | fails in 43 steps |
+| an inquiry is repeated for a source that loses its session | not run | not run | passes, 188,029 states |
+| a RackDenial also withdraws an unproven record | 0 | 0 | passes |
+
+The 43 steps were a second bug, which the expected failure had masked. The reflector was cut off after it had flushed its switches, and took 500 ms without a Denial for their answer.
+It now merges only if every source has had a session since the inquiry, or is skipped. `TestSmall/collection` has all five events again, with the same oracle. The model's switch answers for its rack only in its first life.
+
+Rejected by reasoning: to hold a record out whenever a current table lacks it. The reflector's own history would then prove the withdrawal, so that is a removal without evidence under another name.
+
+[Two histories](indistinguishable-histories.md) show why the return without such a switch remains, and the denial that precedes the next route. [The skipped side](bugs/return-round-ignores-omissions.md) is fixed.
+
+## What remained before that
 
 **A deleted address can return.** Take a switch that gets a record, and is cut off. A reflector restarts, the floor passes, the rack loses its links, and the switch returns.
 In one history the restarted reflector had acknowledged the record alone, and its disk is old. In the other its disk is intact, and the record was deleted and collected.

@@ -11,6 +11,21 @@ In history A those disks are current: the reflectors stopped when they were writ
 The disks, the clocks and every packet are equal. Promise 4 requires the address in A, and promise 3 forbids it in B. A node that waits for the rack is wrong in neither, but then one dead switch stops
 a tenant segment for good after any power loss. The stale answer costs frames to a rack that drops them, until any informed node connects.
 
+## A deleted address whose rack has no witness
+
+An old disk, or a switch that was away, has a record from within a gap of every table. The rack has no link, and each of its switches has restarted or is out of reach.
+In history A the VM lives, and that was the only copy. In history B it was deleted, and the tombstone is collected. Neither leaves anything in a reachable table, so the inputs are equal.
+An old record without evidence must be kept, so it returns in B until the rack does. [One running switch of the rack](collection-evidence.md#the-switches-remember-their-racks-answers) tells them apart.
+
+## A rack denies a VM that has moved
+
+`denial-precedes-route-of-moved-address.yaml`, 16 of 30 timing streams. An unmanaged VM has moved from rack 1 to rack 5. Every reflector has an old disk, and rack 5's switches have restarted, so only the record of rack 1 is left.
+Rack 1 denies it. The reflector serves at 23.7615 s, and rack 5's first link comes up at 23.7633 s.
+
+In history B the VM was deleted in rack 5 and collected before the same losses, and rack 5's links stay down. Rack 1 knows the same in both, and so does every other node until 23.7633 s.
+Promise 3 forbids the record of rack 1 in B, because the reachable nodes know of the collection. Promise 4 forbids its removal in A. A wait for rack 5 never ends in B, and would stop every join.
+A wait for the racks that have a link changes nothing here, since rack 5 has none at the decision.
+
 ## A join ends before a new route arrives
 
 `join-precedes-own-deletion.yaml`, 16 of 30 timing streams, and `dense` seed 110005236. Every disk is old, and a switch joins while the racks announce their VMs again.

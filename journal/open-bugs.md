@@ -7,16 +7,15 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A restarted node skips the far side of a partition | `join-waits-for-second-recovery`, `join-skips-side-between-two-partitions` | |
+| A restarted node skips the far side of a partition | `join-waits-for-second-recovery` | |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
-| A deleted address returns without evidence | `deleted-address-returns-from-old-disks`, `deleted-address-returns-from-a-gap`, `explore.TestKnownReturnOfADeletedAddress` | |
-| A restarted switch takes an older location | `source-skipped-during-own-isolation` | |
+| A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
+| A restarted switch takes an older location | | exemption 1 of the checker |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
-| The addresses of an expired rack return | `recovery/reflector_restart_revives_expired_rack` | |
+| The addresses of an expired rack return | | a [design limit](timeouts.md#the-view): no disk holds attachments |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
-| Moves of an unmanaged VM are misordered | `move-misordered-after-start-behind-long-delay` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
+| Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | A silent move of a declared IP | none | a [design limit](silent-ip-moves.md#the-first-answer) |
-| An address times out 0.2 s early | `timeout-precedes-the-address-timeout` | |
 | 1 in 800 dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
 
@@ -61,7 +60,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
 | [Duplicates after a restart of every node](blackbox-after-one-migration.md) | | seen once in `test/blackbox`, on shared cores |
-| [A returning machine's VM becomes a duplicate](bugs/notice-makes-aborted-destination-compete.md#open) | `lifecycle/returning_machine_takes_unmanaged_vm_back` | |
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |

@@ -59,3 +59,14 @@ Two things that tombstones did had to be rebuilt:
 The checker is unchanged. It follows the forwarding tables, and frames for an expired address go to its rack, as they do after a timeout.
 
 **Costs.** A dead rack's records stay in memory until it returns or is retired. After a restart of every node they are visible for one more timeout, because no disk holds attachments.
+
+## Three later fixes
+
+| case | cause | fix | wrong of 30 streams, before and after |
+|---|---|---|---|
+| `timeout-precedes-the-address-timeout` | A cut-off switch kept a frozen view of an expiry that had ended 3.5 s earlier. When its own link returned, it at once withdrew a VM that had left 1.35 s ago | Only a current view counts as an expiry that has just ended | 30, 0 |
+| `earlier-location-after-timeout`, seed 46 | An old disk brought back a managed VM's first location. It timed out while the rack's retained deletion waited for its repetition, and a switch's copy of the second location then outranked that tombstone | A query for a deleted VM repeats the deletion, and the rack confirms no idle time while that is pending. The repetition alone changed nothing, because it was pending already | 4 of 8, 0 |
+| `reflector_restart_revives_expired_rack` | No disk has the mark, and its only writer was stopped | The other switches upload it, for a configured link that has no record | the script passes |
+
+The mark is not stored, because old disks from the time of an expiry would hide a rack that has returned. A switch's copy can do that only if the switch was cut off at the return, and the rack's switches are out of reach.
+After a restart of every reflector and switch at once the addresses are visible, as those of any rack whose switches have stopped.

@@ -268,7 +268,7 @@
   file: internal/replication/replica/client_copies.go
   old: "source.unverifiedBelow, source.origin, source.isPartial = c.watermark, imported.getOrigin(), true"
   new: "source.isPartial = true"
-  test: internal/edge TestTableThatIsBehindSuppliesItsOldRecordsOnlyAsSuspects
+  test: internal/edge TestTableThatIsBehindSuppliesItsOldRecordsOnlyAsUnverifiedRecords
 - name: switch-behind-the-floor-does-not-sweep
   file: internal/replication/replica/client_staging.go
   old: "!imported.isComplete || !c.reportLacking(now, imported, choice.preferred) {"
@@ -361,7 +361,7 @@
   file: internal/rack/idle_time.go
   old: "if locationEpoch.lastsUntilDeletion {"
   new: "if true {"
-  test: internal/rack TestStayOfGuestEndsBeforeItsLastFrame
+  test: internal/rack TestLocationEpochOfGuestEndsBeforeItsLastFrame
 - name: returned-rack-loses-a-hosted-vm
   file: internal/edge/learning/idle_query.go
   old: "t.hasExpired && !p.IdleQuery.IsAbsent"
@@ -389,8 +389,8 @@
   test: internal/edge TestLinkThatItsHeardSwitchLacksIsForgotten
 - name: any-returning-rack-denies-at-once
   file: internal/edge/learning/expiry.go
-  old: "if isExpired {"
-  new: "if true {"
+  old: "if isExpired && isCurrent {"
+  new: "if isCurrent {"
   test: internal/edge TestAbsentVMHasItsTimeoutAfterAShortOutage
 - name: restarted-switch-answers-without-routes
   file: internal/replication/replica/server_stream.go
@@ -407,7 +407,7 @@
   file: internal/replication/replica/server_retention.go
   old: "maxWatermark := storedByAll - 1"
   new: "maxWatermark := storedByAll"
-  test: internal/replication/replica TestAbsentReflectorStopsTheFloorBelowTheVerifiedTime
+  test: internal/replication/replica TestAbsentReflectorStopsTheWatermarkBelowTheVerifiedTime
 
 # Collection: the evidence on which an old record is removed.
 - name: absence-proves-withdrawal-within-a-gap
@@ -429,17 +429,17 @@
   file: internal/replication/replica/client_sweep.go
   old: "if claimedAt <= imported.verifiedAt && "
   new: "if false && "
-  test: internal/edge TestSuspectsStateTheArrivalOfALateClaim
+  test: internal/edge TestUnverifiedRecordsStateTheArrivalOfALateClaim
 - name: unverified-table-proves-withdrawal
   file: internal/replication/replica/evidence.go
   old: "if h.verifiedAt > watermark {"
   new: "if true {"
-  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestDecisionOnTheOldRecordsOfTheOwnDisk
 - name: earlier-claim-replaces-a-suspect
   file: internal/replication/replica/evidence.go
   old: "case current.GetClaimTime() > a.GetClaimTime():"
   new: "case true:"
-  test: internal/replication/replica TestSuspectRelations
+  test: internal/replication/replica TestUnverifiedRecordRelations
 - name: restart-leaves-no-gap
   file: internal/replication/replica/server_retention.go
   old: "lostAt = max(lostAt, p.startedAt)"
@@ -454,17 +454,17 @@
   file: internal/replication/replica/server_retention.go
   old: " && !s.unverifiedRecords.hasOwnRecords {"
   new: " {"
-  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestDecisionOnTheOldRecordsOfTheOwnDisk
 - name: lone-disk-counts-from-its-verified-time
   file: internal/replication/replica/server_restore.go
   old: "if metadata.SavedAt > stored.VerifiedAt.Add(s.config.TombstoneRetention/2) {"
   new: "if false {"
-  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestDecisionOnTheOldRecordsOfTheOwnDisk
 - name: unflushed-switch-is-denied
   file: internal/replication/replica/server_unverified.go
   old: "case !p.AcceptsCopies(key.VNI):"
   new: "case true:"
-  test: internal/replication/replica TestVerdictOnTheSuspectsOfASwitch
+  test: internal/replication/replica TestDecisionOnTheUnverifiedRecordsOfASwitch
 - name: pending-record-is-not-offered-as-a-suspect
   file: internal/replication/replica/client.go
   old: "c.revokeConfirmations(imported, ^feedMask(0))"
@@ -474,17 +474,17 @@
   file: internal/replication/replica/server_unverified.go
   old: "s.host.IsRackRetired(record.getRack())"
   new: "true"
-  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestDecisionOnTheOldRecordsOfTheOwnDisk
 - name: rack-denies-a-backup
   file: internal/replication/replica/server_unverified.go
   old: " && !known.origin.IsBackup"
   new: ""
-  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestDecisionOnTheOldRecordsOfTheOwnDisk
 - name: rack-denies-a-binding
   file: internal/replication/replica/evidence.go
   old: "return false }"
   new: "return true }"
-  test: internal/replication/replica TestVerdictOnTheOldRecordsOfTheOwnDisk
+  test: internal/replication/replica TestDecisionOnTheOldRecordsOfTheOwnDisk
 - name: rack-denies-before-it-is-asked
   file: internal/replication/replica/server_unverified.go
   old: "rack.answeredAt >= known.askedAt.Add(denialTime)"
@@ -494,22 +494,22 @@
   file: internal/replication/replica/server_racks.go
   old: "now >= answer.dueAt && isFlushed"
   new: "isFlushed"
-  test: internal/replication/replica TestVerdictOnTheSuspectsOfASwitch
+  test: internal/replication/replica TestDecisionOnTheUnverifiedRecordsOfASwitch
 - name: rack-denies-a-later-record
-  file: internal/replication/replica/server_unverified.go
-  old: "s.host.ReadClock(rack.answeredAt) >= max("
-  new: "s.host.ReadClock(rack.answeredAt) >= min(0, "
-  test: internal/replication/replica TestVerdictOnTheSuspectsOfASwitch
+  file: internal/replication/replica/server_racks.go
+  old: "answeredAt >= max("
+  new: "answeredAt >= min(0, "
+  test: internal/replication/replica TestDecisionOnTheUnverifiedRecordsOfASwitch
 - name: verdict-precedes-the-flush
   file: internal/replication/replica/server_unverified.go
   old: "isFlushed := s.Tracker.HasFlushedSources()"
   new: "isFlushed := true"
-  test: internal/replication/replica TestNoVerdictByTimeBeforeEverySourceIsFlushed
+  test: internal/replication/replica TestNoDecisionByTimeBeforeEverySourceIsFlushed
 - name: stale-suspect-waits-for-no-switch
   file: internal/replication/replica/server_unverified.go
   old: "case known.mayBeStale && "
   new: "case false && "
-  test: internal/replication/replica TestSuspectFromBeforeAPossibleCollectionWaitsForEverySwitch
+  test: internal/replication/replica TestUnverifiedRecordFromBeforeAPossibleCollectionWaitsForEverySwitch
 - name: stale-copy-is-trusted
   file: internal/replication/replica/server_unverified.go
   old: "p.watermark == 0 ||"
@@ -524,12 +524,82 @@
   file: internal/replication/replica/server_peers.go
   old: "p.sendUnproven(s.unproven.listSorted())"
   new: "p.sendUnproven(nil)"
-  test: internal/replication/replica TestSwitchThatReturnsAfterTheVerdictWithdrawsAnUnprovenRecord
+  test: internal/replication/replica TestSwitchThatReturnsAfterTheDecisionWithdrawsAnUnprovenRecord
 - name: switch-with-evidence-takes-an-unproven-record
   file: internal/replication/replica/client_sweep.go
-  old: "; message.IsMerged && "
-  new: "; false && "
+  old: "case message.IsMerged && "
+  new: "case false && "
   test: internal/edge TestUnprovenRecordIsRefusedOnlyByATableThatHasHadIt
+- name: switch-denies-an-address-that-it-has
+  file: internal/replication/replica/client_sweep.go
+  old: "(imported == nil || address.compareWith(&imported.Segment) == relationAbsent) && "
+  new: ""
+  test: internal/edge TestSwitchDeniesOnlyWhatItsRackHasNotAnnounced
+- name: switch-denies-after-a-brief-link
+  file: internal/edge/learning/rack_answer.go
+  old: "case now.Sub(answer.linkedSince) >= PropagationTime:"
+  new: "default:"
+  test: internal/edge TestSwitchDeniesOnlyWhatItsRackHasNotAnnounced
+- name: failed-link-denies
+  file: internal/edge/learning/expiry.go
+  old: "isCurrent && l.IsWorking())"
+  new: "isCurrent)"
+  test: internal/edge TestSwitchDeniesOnlyWhatItsRackHasNotAnnounced
+- name: switch-denies-a-backup
+  file: internal/replication/replica/server_racks.go
+  old: " && !origin.IsBackup"
+  new: ""
+  test: internal/edge TestSwitchDeniesOnlyWhatItsRackHasNotAnnounced
+- name: any-switch-denies-for-a-rack
+  file: internal/replication/replica/server_racks.go
+  old: "if !p.isReflector && !p.Racks"
+  new: "if false && !p.Racks"
+  test: internal/replication/replica TestRackDenialCountsOnlyFromASwitchOfThatRack
+- name: rack-denial-is-ignored
+  file: internal/replication/replica/server_racks.go
+  old: "known.isDeniedByRack = true"
+  new: "known.isDeniedByRack = false"
+  test: internal/replication/replica TestRackDenialCountsOnlyFromASwitchOfThatRack
+- name: rack-denial-keeps-an-unproven-record
+  file: internal/replication/replica/server_racks.go
+  old: "p.server.withdrawUnproven(now, record)"
+  new: "_ = now"
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromise/deleted-address-returns-from-old-disks
+- name: lost-inquiry-counts-as-answered
+  file: internal/replication/replica/server_unverified.go
+  old: "case returnedAt > known.repeatedAt:"
+  new: "case false:"
+  test: internal/replication/replica TestInquiryIsRepeatedForASourceThatHasLostItsSession
+- name: frozen-expiry-denies-at-once
+  file: internal/edge/learning/expiry.go
+  old: "if isExpired && isCurrent {"
+  new: "if isExpired {"
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromise/timeout-precedes-the-address-timeout
+- name: switch-expires-a-known-link
+  file: internal/reflector/expiry.go
+  old: "if !isKnown && isConfigured"
+  new: "if (true || isKnown) && isConfigured"
+  test: internal/reflector TestSwitchRestoresOnlyTheExpiryOfALinkWithoutARecord
+- name: timeout-precedes-a-pending-deletion
+  file: internal/rack/idle_time.go
+  old: " && !rack.vms.isDeletionPending(key)"
+  new: ""
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromiseUnderOtherTiming/earlier
+- name: return-round-ignores-omissions
+  file: internal/replication/recovery/round.go
+  old: "t.recordOmissions(r)"
+  new: ""
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromise/join-skips-side
+- name: relay-keeps-a-date-from-before-a-step-back
+  file: internal/edge/learning/last_seen.go
+  old: "step, resampledAt := own.GetStepBack()"
+  new: "step, resampledAt := time.Duration(0), now"
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromiseUnderOtherTiming/move
+- name: restored-vm-claims-before-a-notice
+  file: internal/edge/learning/learn.go
+  old: " && !t.awaitsRackDecision(&seen, &record)"
+  new: ""
+  test: internal/edge TestRestoredVMTakesNoAddressBeforeItsRackAnswersANotice
 - name: denial-leaves-no-tombstone
   file: internal/replication/replica/server_unverified.go
   old: " || len(known.holders) > 0)"

@@ -63,13 +63,23 @@ func (announcer *announcer) handleDeletionAck(now fabric.Instant, rack *rack, in
 	}
 }
 
-// repeatDeletion follows a notice that another rack has key. A partition may have hidden that claim from the accepted deletion.
-func (rack *rack) repeatDeletion(now fabric.Instant, key fabric.Key) {
-	if index, isFound := rack.vms.deletedByKey[key]; isFound {
-		if entry := &rack.vms.entries[index]; !entry.isPending && entry.claim != claimOrdinary {
-			rack.startTimer(now, index, true)
-		}
+// repeatDeletion follows a switch's query about a VM that the rack does not host. If another rack has the address, a partition may have
+// hidden that claim from the accepted deletion. If the switch ages it here, the fabric has lost the deletion.
+func (rack *rack) repeatDeletion(now fabric.Instant, query *packet.IdleQuery) {
+	index, isFound := rack.vms.deletedByKey[query.Key]
+	if !isFound {
+		return
 	}
+	entry := &rack.vms.entries[index]
+	isHidden := query.Location == packet.LocationElsewhere && entry.claim != claimOrdinary
+	if !entry.isPending && (isHidden || query.Location == packet.LocationUnstated) {
+		rack.startTimer(now, index, true)
+	}
+}
+
+func (table *vmTable) isDeletionPending(key fabric.Key) bool {
+	index, isFound := table.deletedByKey[key]
+	return isFound && table.entries[index].isPending
 }
 
 // retainDeletion ends the announcement of the deleted VM at index, and keeps its slot.

@@ -92,7 +92,7 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 	lastSeen := link.token.getLastSeen(now, source.seenAt)
 	lastSeen.LocationEpoch, lastSeen.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
 	if source.isLocationEpochRestored && !source.hasPort && !source.isManaged {
-		lastSeen.LocationEpoch = restoredLocationEpochLength
+		lastSeen.LocationEpoch = packet.RestoredLocationEpoch
 	}
 	if source.awaitsNotice {
 		lastSeen.SeenAt = 0

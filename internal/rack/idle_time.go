@@ -129,6 +129,8 @@ func (host *Host) handleIdleQuery(now fabric.Instant, rack *rack, source *link, 
 		probeAge := now.Sub(current.probedAt)
 		reply.IdleQuery.Duration, reply.IdleQuery.LocationEpochEnd = max(now.Sub(current.since), time.Nanosecond), current.locationEpochEnd
 		reply.IdleQuery.IsAbsent, reply.IdleQuery.IsConfirmed = !isProbed, !isProbed || probeAge >= minProbeAge && probeAge <= maxProbeAge
+		// A timeout would withdraw only the version that the switch has, and the deletion withdraws every earlier one.
+		reply.IdleQuery.IsConfirmed = reply.IdleQuery.IsConfirmed && !rack.vms.isDeletionPending(key)
 	}
 	host.sendPacket(source, &reply)
 }

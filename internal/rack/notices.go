@@ -10,17 +10,11 @@ import (
 // A switch whose table lacks a VM says so in a IdleQuery request, until the rack answers that. From then on the repair is
 // the rack's: the VM is superseded, or announced until it has an ack.
 
-// restoredLocationEpochLength is the Last-seen stamp.Stay of a restored, emulated VM, so that any record of its rack covers the location epoch. Fabric time
-// may have jumped since the true start, and a new number would outrank a move that the table does not have yet.
-const restoredLocationEpochLength = 10 * 365 * 24 * time.Hour
-
 // applyNotice compares the VM that request names with the table of the switch at source.
 func (announcer *announcer) applyNotice(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
 	index, entry := rack.vms.findHosted(request.IdleQuery.Key)
 	if entry == nil || entry.activity != activityActive {
-		if request.IdleQuery.Location == packet.LocationElsewhere {
-			rack.repeatDeletion(now, request.IdleQuery.Key)
-		}
+		rack.repeatDeletion(now, &request.IdleQuery)
 		return
 	}
 	entry.awaitsNotice = entry.awaitsNotice && request.IdleQuery.Location == packet.LocationUnstated

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -14,6 +15,20 @@ func (t *addressIndex) updateExpiry(rack fabric.RackID, links []fabric.Attachmen
 		t.observer.ObserveExpiry(rack)
 	}
 	return hasChanged
+}
+
+// restoreExpiry accepts a switch's copy of another's marked link only while its copies of addresses are accepted too, and only
+// for a link of this reflector's configuration that has no record but a placeholder.
+func (a *attachmentTable) restoreExpiry(source *peer, record *fabric.Attachment) {
+	isKnown := slices.ContainsFunc(a.byRack[record.Rack], func(known fabric.Attachment) bool {
+		return known.Switch == record.Switch && known.Sequence != placeholderSequence
+	})
+	isConfigured := slices.ContainsFunc(a.reflector.config.Switches, func(client config.Client) bool {
+		return client.RouterID == record.Switch && client.Address == record.Endpoint && slices.Contains(client.Racks, record.Rack)
+	})
+	if !isKnown && isConfigured && record.State == fabric.LinkDown && !record.IsRemoved && source.replica.AcceptsCopies(0) {
+		a.applyAttachment(source, record)
+	}
 }
 
 // countPresented returns the number of live addresses outside the expired racks.

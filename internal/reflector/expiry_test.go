@@ -33,3 +33,25 @@ func TestOnlyTheRemovalOfAnExpiredRackWithdrawsItsAddresses(t *testing.T) {
 		}
 	}
 }
+
+func TestSwitchRestoresOnlyTheExpiryOfALinkWithoutARecord(t *testing.T) {
+	for name, step := range map[string]struct {
+		linkSwitch         fabric.RouterID
+		isKnown, isExpired bool
+	}{
+		"no record":      {linkSwitch: firstSwitch.RouterID, isExpired: true},
+		"earlier record": {linkSwitch: firstSwitch.RouterID, isKnown: true},
+		"unknown switch": {linkSwitch: firstSwitch.RouterID + 100},
+	} {
+		f := newFixture(t)
+		link := fabric.Attachment{Rack: 1, Switch: step.linkSwitch, Endpoint: firstSwitch.Address, Sequence: fabric.Sequence(f.GetFabricTime())}
+		if step.isKnown {
+			f.send(f.first, &wire.Attachments{Records: []fabric.Attachment{link}})
+		}
+		link.Sequence, link.IsExpired = link.Sequence+1, true
+		f.send(f.second, &wire.Attachments{Records: []fabric.Attachment{link}})
+		if isExpired := f.reflector.GetAddressView().Expired.Contains(1); isExpired != step.isExpired {
+			t.Errorf("%s: rack 1 is expired: %t, expected %t", name, isExpired, step.isExpired)
+		}
+	}
+}

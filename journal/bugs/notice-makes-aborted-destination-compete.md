@@ -5,7 +5,4 @@
 
 **Fix:** the claim's time decides only for an unmanaged VM. For a managed one, the version in the rejection already tells a duplicate from an abort. The 48 scripts that mention a duplicate or a superseded VM pass.
 
-## Open
-
-`lifecycle/returning_machine_takes_unmanaged_vm_back.py` fails in 1 of 24 parallel runs, and did once in CI; 0.3 passed 24 of 24. The returning rack's unmanaged VM competes instead of yielding.
-That is the same symptom, so the same order of notice and probe is the suspect. It is not traced, and no fix was tried.
+The intermittent duplicate in `lifecycle/returning_machine_takes_unmanaged_vm_back.py` had the same symptom. [Its entry](returning-machine-takes-unmanaged-vm-back.md#a-frame-that-precedes-the-notice) has the race.

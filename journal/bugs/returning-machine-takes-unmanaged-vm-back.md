@@ -26,3 +26,12 @@ A VM whose record the returning side lacks still gets a new number.
 Tests: the script, `TestRestoredUnmanagedVMKeepsItsRecord`, `TestRestoredVMDatesNoFrameBetweenProbeAndNotice`.
 
 The expected failure `test/bugs/lifecycle/restored_vm_overrides_move_in_partition.py` shows what remains.
+
+## A frame that precedes the notice
+
+The script still failed in about 1 of 24 parallel runs. It did not fail in 36 runs of a build that logged every claim and notice, so the cause is inferred from those logs and the code.
+The mesh heals 180 to 510 ms after the VM's verification, while the five rounds of its announcement still run, and the rack also announces it on the link that returns. Those frames have dates.
+One that reaches a switch after the other rack's record, and before the rack has read the notice, takes the address back. The other rack's reclaim then makes a duplicate.
+
+Undating the frames on the rack cannot close that window, because the rack does not know when the record arrives. So the switch decides: a frame of a restored, emulated VM claims over another rack's
+live record only once the rack has answered a notice of that record. If the other record is the older one, the claim is 100 ms later. `TestRestoredVMTakesNoAddressBeforeItsRackAnswersANotice` shows the race without the rule.

@@ -10,4 +10,4 @@ Found by random simulation: `loss` seed 92004218, as `stale_overrides`.
 
 **Cost:** after such a start, an unmanaged move waits out up to 450 ms instead of 150 ms.
 
-**Test:** `journal/open/move-misordered-after-start-behind-long-delay.yaml`: wrong in 8 of 30 timing streams before, and in none after.
+**Test:** `internal/lab/sim/testdata/move-misordered-after-start-behind-long-delay.yaml`: wrong in 8 of 30 timing streams before, and in none after.

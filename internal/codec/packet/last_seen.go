@@ -47,3 +47,7 @@ func decodeLastSeen(fields []byte, lastSeen *LastSeen) (isValid bool) {
 	lastSeen.LocationEpoch, lastSeen.Announcement = time.Duration(binary.BigEndian.Uint64(fields[12:])), binary.BigEndian.Uint32(fields[20:])
 	return lastSeen.Epoch != 0 && lastSeen.SeenAt >= 0 && lastSeen.LocationEpoch >= 0
 }
+
+// RestoredLocationEpoch is the LastSeen.LocationEpoch of a restored, emulated VM, so that any record of its rack covers the location epoch. Fabric time
+// may have jumped since the true start, and a new number would outrank a move that the table does not have yet.
+const RestoredLocationEpoch = 10 * 365 * 24 * time.Hour

@@ -95,6 +95,7 @@ func listMessages(count int) []Message {
 		&Marker{ID: 1 << 63, Asked: makeIDs[fabric.RouterID](3), Answered: makeIDs[fabric.RouterID](2), Age: 1 << 62}, &Marker{ID: 1, NeedsRoutes: true},
 		&MarkerAck{ID: 1 << 63, IsPartial: true, Wait: 1 << 61}, &MarkerAck{IsAborted: true}, &Revocation{},
 		&UnverifiedRecords{Origin{fabric.Span{Start: 1, End: 2}, true, true}, Records{Addresses: []fabric.Address{{Key: fabric.Key{VNI: 1, MAC: 2}, Sequence: 3, Revision: 4, Rack: 5, IP: 6, Mobility: 7}}}},
+		&RackDenial{Records{Addresses: []fabric.Address{{Key: fabric.Key{VNI: 1, MAC: 2}, Sequence: 3, Rack: 5}}}},
 		&Denial{Records{Bindings: []fabric.Binding{{BindingKey: fabric.BindingKey{VNI: 1, IP: fabric.IPv4(0x0a000001).ToIP()}, MAC: 2, Sequence: 3, Rack: 4, IsRouter: true}}}},
 		&Gaps{}, &Gaps{fabric.Gaps("").Add(fabric.Span{End: 1}).Add(fabric.Span{Start: 2, End: 1 << 62})},
 		&Numbering{First: 1 << 63, Count: 1 << 31}, &ReceiptRequest{}, &Receipts{Ranges: []Receipt{{Reflector: 1 << 31, Incarnation: 1 << 63, First: 1, End: 1 << 63}}},

@@ -152,6 +152,8 @@ func appendReplication(output writer, message Message) writer {
 		return output.putRecords(subtypeUnverifiedRecords, &message.Origin, message.Records)
 	case *Denial:
 		return output.putRecords(subtypeDenial, nil, message.Records)
+	case *RackDenial:
+		return output.putRecords(subtypeRackDenial, nil, message.Records)
 	case *Gaps:
 		output = output.begin(subtypeGaps)
 		output.buffer = append(output.buffer, message.Gaps...)
@@ -234,6 +236,9 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 	case subtypeDenial:
 		input.readRecords(&storage.denial.Records)
 		return &storage.denial
+	case subtypeRackDenial:
+		input.readRecords(&storage.denial.Records)
+		return (*RackDenial)(&storage.denial)
 	case subtypeGaps:
 		return input.readGaps(&storage.gaps)
 	case subtypeOffer:

@@ -36,12 +36,19 @@ type UnverifiedRecords struct {
 	Records
 }
 
-// Denial holds suspects that were withdrawn.
+// Denial holds unverified records that were withdrawn.
 type Denial struct{ Records }
+
+// RackDenial holds unverified addresses that a switch of their rack lacks, although its link has worked since they were held.
+// Each VM has left that rack, and may be in another.
+type RackDenial struct{ Records }
+
+const subtypeRackDenial subtype = 64
 
 func (*Gaps) isMessage()              {}
 func (*UnverifiedRecords) isMessage() {}
 func (*Denial) isMessage()            {}
+func (*RackDenial) isMessage()        {}
 
 // maxUnverifiedCount is the number of records of each family in one encoded UnverifiedRecords or Denial.
 const maxUnverifiedCount = 512

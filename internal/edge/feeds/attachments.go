@@ -56,10 +56,10 @@ func (s *Set) requestAttachments(f *feed) {
 	f.connection.Send(&wire.AttachmentRequest{Digests: s.paths.GetDigests()})
 }
 
-// uploadThirdPartyAttachments restores what no disk holds and, once a VTEP has left the gateway's
-// configuration, no reflector writes again. Only these records show that its addresses must be withdrawn.
-func (s *Set) uploadThirdPartyAttachments(f *feed) {
-	if records := s.paths.ListThirdPartyAttachments(); len(records) > 0 {
+// uploadOrphanedAttachments restores what no disk holds, and no node may write again: the links of a VTEP that has left the
+// gateway's configuration, and the marks of an expired rack whose switches have stopped. Only these records hide their addresses.
+func (s *Set) uploadOrphanedAttachments(f *feed) {
+	if records := append(s.paths.ListThirdPartyAttachments(), s.paths.ListExpiredAttachments()...); len(records) > 0 {
 		f.connection.Send(&wire.Attachments{Records: records})
 	}
 }

@@ -23,8 +23,9 @@ type rackWatch struct {
 	distributingSince fabric.Instant
 	// unattachedAt is since when every link of the rack is known to be down.
 	unattachedAt fabric.Instant
-	// expiredUntil is the last time at which the rack was expired. It is zero once its return has been handled.
+	// expiredUntil is the last time at which a current view had the rack expired. It is zero once its return has been handled.
 	expiredUntil fabric.Instant
+	answer       rackAnswer
 }
 
 // RestartExpiry follows a new attachment or address in rack, which has a link here. An address shows that the rack is attached,
@@ -34,21 +35,23 @@ func (learner *Learner) RestartExpiry(rack fabric.RackID) { learner.getWatch(rac
 // advanceExpiry marks the link of w once its rack has been unattached for the address timeout, and for as long as the rack is expired.
 func (learner *Learner) advanceExpiry(now fabric.Instant, w *rackWatch) {
 	l, isConnected := w.link, learner.IsServing && learner.IsOnline
+	// After a stall, as without a reflector, a link may have failed or returned unseen.
+	isCurrent := isConnected && learner.Stall.GetLateness(now) < bfd.DetectMultiplier*learner.Config.BFDInterval
+	w.answer.update(now, learner.Clock.Read(now), isCurrent && l.IsWorking())
 	if l.IsWorking() {
 		if w.unattachedAt = 0; w.expiredUntil != 0 && isConnected {
 			learner.verifyReturnedRack(now, w)
 		}
 		return
 	}
-	// After a stall, as without a reflector, a sibling's link may have returned unseen.
-	if !isConnected || learner.Stall.GetLateness(now) >= bfd.DetectMultiplier*learner.Config.BFDInterval || !w.rack.IsKnownUnattached() {
+	if !isCurrent || !w.rack.IsKnownUnattached() {
 		w.unattachedAt = 0
 	} else if w.unattachedAt == 0 {
 		w.unattachedAt = now
 	}
 	isDue := w.unattachedAt != 0 && now.Sub(w.unattachedAt) >= learner.Config.AddressTimeout+PropagationTime
 	isExpired := (isDue || learner.paths.GetExpiredRacks().Contains(l.Rack)) && !l.IsRackHeard()
-	if isExpired {
+	if isExpired && isCurrent {
 		w.expiredUntil = now
 	}
 	if isExpired == l.GetAttachment().IsExpired {

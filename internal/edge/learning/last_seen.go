@@ -6,6 +6,8 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/link/clock"
 )
 
 // The number of an unmanaged VM is a fabric time within its location epoch, so a later location epoch has a higher one. Each
@@ -50,7 +52,7 @@ func (learner *Learner) convertLastSeen(now fabric.Instant, l *links.Link, p *pa
 	result := lastSeen{locationEpoch: p.LastSeen.LocationEpoch, isRepeat: p.IsRepeat, isNewLocationEpoch: p.IsNewLocationEpoch}
 	if p.Kind == packet.KindProbeRelay {
 		if result.receivedAt = p.ReceivedAt; learner.GetAge(now, fabric.Sequence(p.LastSeen.SeenAt)) <= links.MaxLastSeenAge {
-			result.seenAt = p.LastSeen.SeenAt
+			result.seenAt = max(0, p.LastSeen.SeenAt.Add(-getSiblingLead(now, &learner.Clock, learner.paths.FindRemote(p.Sender))))
 		}
 		return result
 	}
@@ -59,6 +61,16 @@ func (learner *Learner) convertLastSeen(now fabric.Instant, l *links.Link, p *pa
 		result.seenAt = latest.Add(fabric.Instant(p.LastSeen.SeenAt).Sub(passedAt))
 	}
 	return result
+}
+
+// getSiblingLead returns how far the clock with which sibling has dated a relay may be ahead of own. After a step back of fabric
+// time, a sibling keeps the former time until it has a reflector, and its relays may be in transit. sibling may be nil.
+func getSiblingLead(now fabric.Instant, own *clock.Clock, sibling *paths.Remote) time.Duration {
+	step, resampledAt := own.GetStepBack()
+	if sibling != nil && sibling.IsReachable() && now.Sub(resampledAt) > links.MaxLastSeenAge {
+		return 0
+	}
+	return step
 }
 
 // newLocationEpochMargin keeps the first number of an emulated VM within its location epoch, also by the upper bound from another frame.
@@ -82,6 +94,13 @@ func (t *task) getShortfall(seen *lastSeen, record *fabric.Address) time.Duratio
 		required = min(required, t.knownAt)
 	}
 	return time.Duration(max(required, seen.getArrival()) - seen.seenAt)
+}
+
+// awaitsRackDecision reports whether seen is of a restored VM, and its rack has not answered a notice of record, which has the address in
+// another rack. The frames of such a VM are the rack's own, and only the rack knows which location epoch is the later one.
+func (t *task) awaitsRackDecision(seen *lastSeen, record *fabric.Address) bool {
+	isElsewhere := record.Location() != fabric.NoRack && record.Rack != t.rack
+	return seen.locationEpoch >= packet.RestoredLocationEpoch && isElsewhere && (!t.notice.isAnswered || t.notice.record != *record)
 }
 
 // noteRecord records since when t has known the number of record.

@@ -2,7 +2,6 @@ package explore
 
 import (
 	"flag"
-	"strings"
 	"testing"
 	"time"
 
@@ -83,7 +82,7 @@ func TestSmall(t *testing.T) {
 		"crashes":           {Sessions: oneSwitch, Bounds: Bounds{ReflectorCrashes: 2, SwitchCrashes: 1}},
 		"forwarded-markers": {Sessions: twoInLine, Bounds: Bounds{Events: 3, Moves: 1, ReflectorCrashes: 2, SwitchCrashes: 1}},
 		"chain":             {Sessions: threeInLine, Bounds: Bounds{Partitions: 1, ReflectorCrashes: 1}},
-		"collection":        {Sessions: oneReflector, Bounds: Bounds{Events: 4, Deletions: 1, Ticks: 2, Isolations: 1, ReflectorCrashes: 1}},
+		"collection":        {Sessions: oneReflector, Bounds: Bounds{Deletions: 1, Ticks: 2, Isolations: 1, ReflectorCrashes: 1}},
 		"leave":             {Sessions: twoInPart, Bounds: Bounds{Events: 4, Moves: 2, Joins: 1, Leaves: 1, Partitions: 1, Pauses: 1}, ImportsOnDemand: true},
 		"receipts":          {Sessions: threeInLine, Bounds: Bounds{Events: 3, Moves: 2, Partitions: 1, ReflectorCrashes: 1}, AsksForReceipts: true},
 		"restore":           {Sessions: oneSwitch, Bounds: Bounds{Events: 3, Deletions: 1, Ticks: 2, ReflectorCrashes: 1, SwitchCrashes: 1}, RestoresOnTimers: true},
@@ -92,18 +91,6 @@ func TestSmall(t *testing.T) {
 			HasMinimalBounds: true, AreCreationsUnlogged: true,
 		},
 	})
-}
-
-// This is an expected failure: a switch has had a record only within a gap, and the model has no rack that could deny it.
-// Once the search passes, its bounds replace those of TestSmall/collection (journal/collection-evidence.md).
-func TestKnownReturnOfADeletedAddress(t *testing.T) {
-	testtier.SkipIfShort(t)
-	t.Parallel()
-	const expected = "R1 serves with stay 1 instead of deletion 1"
-	f := startFabric(t, Configuration{Sessions: oneReflector, Bounds: Bounds{Deletions: 1, Ticks: 2, Isolations: 1, ReflectorCrashes: 1}})
-	if _, err := Search(f, maxStateCount); err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("got the error %v, expected %q", err, expected)
-	}
 }
 
 func crashReflector(node nodeIndex, diskIndex uint16) Step {

@@ -24,6 +24,9 @@ type switchHost struct {
 	// route is the unacknowledged advertisement, if its version is not zero. sentTo has its receivers.
 	route  locationEpoch
 	sentTo [nodeCount]routeState
+	// answeredAt is the last tick at which the switch, in its first life, had a reflector and no unacknowledged route.
+	answeredAt   fabric.Timestamp
+	hasRestarted bool
 }
 
 type routeState uint8
@@ -35,7 +38,7 @@ const (
 )
 
 func newSwitchHost(p *process, seed uint64) *switchHost {
-	h, importsAll := &switchHost{process: p}, p.cache.configuration.importsAll(p.self)
+	h, importsAll := &switchHost{process: p, hasRestarted: seed != firstStartCount}, p.cache.configuration.importsAll(p.self)
 	h.racks.Add(p.self.getRack())
 	h.client = replica.NewClient(replica.ClientConfig{Racks: &h.racks, ImportsAll: importsAll, Seed: seed, Parameters: &p.parameters}, h)
 	for _, peer := range p.cache.configuration.peers[p.self] {
@@ -86,6 +89,9 @@ func (*switchHost) MergeBinding(fabric.Instant, *replica.Import, *fabric.Binding
 // VerifyAddress does nothing. A new advertisement would be a move, and would hide the loss of the record.
 func (*switchHost) VerifyAddress(fabric.Instant, *replica.Import, *fabric.Address) {}
 
+// GetRackAnswerTime is zero after a restart, because the model's rack announces no VM again.
+func (h *switchHost) GetRackAnswerTime(*fabric.Address) fabric.Timestamp { return h.answeredAt }
+
 func (h *switchHost) ReadClock(fabric.Instant) fabric.Timestamp { return getFabricTime(h.tick) }
 
 func (*switchHost) VerifyJoinRoutes(fabric.Instant) bool { return false }
@@ -121,6 +127,9 @@ func (h *switchHost) setSuspended(peer nodeIndex, isSuspended bool) {
 func (h *switchHost) handleInput(in input) {
 	switch in.kind {
 	case inputTick:
+		if _, hasFeed := h.selectFeed(); hasFeed && !h.hasRestarted && h.route.version == 0 {
+			h.answeredAt = getFabricTime(h.tick)
+		}
 		h.setRoute(locationEpoch{})
 	case inputLeave:
 		if h.client.Leave(h.imported) {

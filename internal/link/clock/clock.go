@@ -131,6 +131,9 @@ type Clock struct {
 	isConfirmed bool
 	// mayBeAhead is set by MarkUnsampled, until Follow.
 	mayBeAhead bool
+	// unsampledOffset is offset at the last MarkUnsampled. resampledAt is the end of the first sample since, or zero.
+	unsampledOffset time.Duration
+	resampledAt     fabric.Instant
 }
 
 // New returns a clock that equals the wall clock.
@@ -229,6 +232,9 @@ func (c *Clock) DiscardBounds() { c.hasBounds = false }
 
 // Follow sets a switch's clock to its reflectors'.
 func (c *Clock) Follow(estimate *Estimate) {
+	if c.mayBeAhead && c.isEstablished {
+		c.unsampledOffset, c.resampledAt = c.offset, estimate.updatedAt
+	}
 	c.offset, c.isEstablished, c.mayBeAhead = estimate.getMidpoint(), true, false
 	c.uncertainty = (estimate.high - estimate.low) / 2
 }
@@ -241,6 +247,15 @@ func (c *Clock) MarkUnsampled(now fabric.Instant) {
 		earliest, _ := c.ReadBounds(now)
 		c.held.Add(now, earliest)
 	}
+}
+
+// GetStepBack returns how far a switch's clock is behind the one that it had before its last time without samples, and the end
+// of that time. A switch that has had no sample since is ahead by step.
+func (c *Clock) GetStepBack() (step time.Duration, resampledAt fabric.Instant) {
+	if c.resampledAt == 0 {
+		return 0, 0
+	}
+	return min(max(0, c.unsampledOffset-c.offset), maxReportedLag), c.resampledAt
 }
 
 // Align corrects a reflector's clock by an established reflector's, and returns the step. Reflectors

@@ -64,6 +64,39 @@ type absenceTiming struct {
 	priorSkipAt fabric.Instant
 }
 
+// omissionTiming holds the wait for the sources that a returnRound has omitted. The own round has skipped them by this reflector's
+// probes, while a switch may have reached them through the reflector that has returned.
+type omissionTiming struct {
+	// skipAt is when they count as skipped. limitAt, a timeout after the end of the last own round, bounds it.
+	skipAt, limitAt fabric.Instant
+}
+
+// recordOmissions follows the end of the returnRound r. If the own round has covered every other source, nothing is left to wait for.
+func (t *Tracker) recordOmissions(r *round) {
+	isUncovered := func(s *Source) bool { return !s.isConnected() && s.coveredAt < r.requestedAt }
+	if !slices.ContainsFunc(t.reflectors, isUncovered) && !slices.ContainsFunc(t.switches, isUncovered) {
+		return
+	}
+	for _, asked := range r.targets {
+		if timing, answered := &t.omissions, asked.marker; answered.wait > 0 {
+			timing.skipAt = max(timing.skipAt, min(answered.acknowledgedAt.Add(answered.wait), timing.limitAt))
+		}
+	}
+}
+
+// GetReturnTime returns the instant since which each source has had a working session, or fabric.Never. It omits those that
+// are out of reach as in HasFlushedSources.
+func (t *Tracker) GetReturnTime() (returnedAt fabric.Instant) {
+	for _, s := range slices.Concat(t.reflectors, t.switches) {
+		if s.isConnected() {
+			returnedAt = max(returnedAt, s.sessionAt, s.timing.returnedAt)
+		} else if !s.isSkipped && (!s.isSilent || !t.HasRecovered()) {
+			return fabric.Never
+		}
+	}
+	return returnedAt
+}
+
 // SetAbsence records the evidence on s, unless its session works.
 func (t *Tracker) SetAbsence(now fabric.Instant, s *Source, evidence Absence) {
 	if s.isConnected() {

@@ -212,7 +212,9 @@ func (t *Tracker) finishRound(now fabric.Instant, r *round) {
 		for _, answered := range r.targets {
 			answered.source.coveredAt = max(answered.source.coveredAt, r.requestedAt)
 		}
+		t.recordOmissions(r)
 	default:
+		t.omissions = omissionTiming{limitAt: now.Add(t.skipTimeout)}
 		t.recordCompletion(r)
 	}
 }

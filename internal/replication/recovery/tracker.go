@@ -35,6 +35,7 @@ type Tracker struct {
 	completeUntil, provisionalUntil fabric.Instant
 	// partialUntil is the instant that the open own round covers apart from the silent sources, or zero.
 	partialUntil fabric.Instant
+	omissions    omissionTiming
 	// meshWaitUntil is zero once the switches are asked. See DeferSwitches.
 	meshWaitUntil fabric.Instant
 	scopeState    ScopeState
@@ -303,6 +304,9 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 		}
 	}
 	t.completeUntil, t.provisionalUntil, t.isIdle = t.completedAt, t.completedAt, len(t.rounds) == 0
+	if now < t.omissions.skipAt {
+		t.completeUntil, t.isIdle = 0, false
+	}
 	for _, s := range t.reflectors {
 		t.advanceSource(now, s, max(s.sessionAt, t.meshFlushAt, t.completedAt))
 	}

@@ -29,6 +29,9 @@ type ClientHost interface {
 	VerifyAddress(now fabric.Instant, imported *Import, record *fabric.Address)
 	// VerifyJoinRoutes does the same for each acknowledged route of an incomplete import, and reports whether there is one.
 	VerifyJoinRoutes(now fabric.Instant) bool
+	// GetRackAnswerTime returns the latest fabric time at which the table would have had record, if its VM was in its rack,
+	// which is one of this switch's. Zero means none.
+	GetRackAnswerTime(record *fabric.Address) fabric.Timestamp
 	// ReadClock converts an instant to fabric time.
 	ReadClock(at fabric.Instant) fabric.Timestamp
 	// RecordDeletion follows the removal of a live record whose tombstone the switch has missed.

@@ -73,16 +73,24 @@ func (c *Client) reportLacking(now fabric.Instant, imported *Import, f *Feed) (i
 func (f *Feed) answerInquiry(now fabric.Instant, message *wire.UnverifiedRecords) {
 	c := f.client
 	var denial wire.Denial
+	var rackDenial wire.RackDenial
 	for record := range listUnverifiedRecords(&message.Records) {
 		imported := c.host.FindImport(record.getKey().VNI)
-		switch address, isAddress := record.(*unverifiedAddress); {
-		case imported != nil && imported.provesWithdrawal(&imported.Segment, record, message.Held):
-			if record.appendTo(&denial.Records); message.IsMerged && record.compareWith(&imported.Segment) == relationAbsent {
-				// The record follows in the stream, ahead of the reflector's tombstone.
-				record.withdrawFromImport(now, c, imported)
-				c.revokeConfirmations(imported, ^feedMask(0))
-			}
-		case isAddress && !message.IsMerged && c.config.Racks.Contains(address.Rack):
+		address, isAddress := record.(*unverifiedAddress)
+		isLocal := isAddress && c.config.Racks.Contains(address.Rack)
+		isWithdrawn := imported != nil && imported.provesWithdrawal(&imported.Segment, record, message.Held)
+		hasLeft := !isWithdrawn && isLocal && c.hasRackDenied(imported, address, message.Origin)
+		if isWithdrawn {
+			record.appendTo(&denial.Records)
+		} else if hasLeft {
+			record.appendTo(&rackDenial.Records)
+		}
+		switch {
+		case message.IsMerged && (isWithdrawn || hasLeft) && imported != nil && imported.isComplete && record.compareWith(&imported.Segment) == relationAbsent:
+			// The record follows in the stream, ahead of the reflector's tombstone.
+			record.withdrawFromImport(now, c, imported)
+			c.revokeConfirmations(imported, ^feedMask(0))
+		case !message.IsMerged && isLocal && !isWithdrawn:
 			if imported = c.findImport(now, address.VNI, address.Rack); imported != nil {
 				c.host.VerifyAddress(now, imported, &address.Address)
 			}
@@ -91,6 +99,15 @@ func (f *Feed) answerInquiry(now fabric.Instant, message *wire.UnverifiedRecords
 	if !denial.IsEmpty() {
 		f.transport.Send(&denial)
 	}
+	if !rackDenial.IsEmpty() {
+		f.transport.Send(&rackDenial)
+	}
+}
+
+// hasRackDenied reports whether this switch lacks address, although its link to that rack has worked since address was held.
+// imported may be nil. Unlike the reflectors' rackAnswers, this outlasts their restart.
+func (c *Client) hasRackDenied(imported *Import, address *unverifiedAddress, origin wire.Origin) bool {
+	return (imported == nil || address.compareWith(&imported.Segment) == relationAbsent) && isDeniedAt(c.host.GetRackAnswerTime(&address.Address), address, origin)
 }
 
 // receiveDenial removes the denied records, and earlier claims of their keys, from the tables that are behind.

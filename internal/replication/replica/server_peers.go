@@ -192,7 +192,8 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 	case *wire.Introduction:
 		return true, p.receiveIntroduction(now, message)
 	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Unsubscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.MarkerAck,
-		*wire.Revocation, *wire.Readiness, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts, *wire.Gaps, *wire.UnverifiedRecords, *wire.Denial:
+		*wire.Revocation, *wire.Readiness, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts, *wire.Gaps, *wire.UnverifiedRecords, *wire.Denial,
+		*wire.RackDenial:
 		if !p.isIntroduced {
 			return true, ErrNotIntroduced
 		}
@@ -219,6 +220,8 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		}
 	case *wire.Denial:
 		p.receiveDenial(now, message)
+	case *wire.RackDenial:
+		p.receiveRackDenial(now, message)
 	case *wire.Numbering:
 		if p.isReflector {
 			p.receiveNumbering(message)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
 )
 
 // A rack announces every VM on a new link, and its switches probe the unverified records that they are asked about. So it denies an
@@ -12,6 +13,29 @@ import (
 
 // denialTime exceeds the 1 s after which a rack repeats an announcement without a decision.
 const denialTime = 1500 * time.Millisecond
+
+// isDeniedAt reports whether the absence of record from a table that had every VM of its rack at answeredAt is a denial.
+func isDeniedAt(answeredAt fabric.Timestamp, record unverifiedRecord, origin wire.Origin) bool {
+	return record.isAnnounced() && !origin.IsBackup && answeredAt >= max(origin.Held.Start, origin.Held.End, record.getClaimTime()).Add(denialTime)
+}
+
+// receiveRackDenial passes a switch's on to the mesh, because the inquiry may be another reflector's.
+func (p *Peer) receiveRackDenial(now fabric.Instant, message *wire.RackDenial) {
+	var accepted wire.RackDenial
+	for record := range listUnverifiedRecords(&message.Records) {
+		if !p.isReflector && !p.Racks.Contains(record.getRack()) {
+			continue
+		}
+		record.appendTo(&accepted.Records)
+		p.server.withdrawUnproven(now, record)
+		if known := p.server.unverifiedRecords.byKey[record.getKey()]; known != nil && known.record.getClaimTime() == record.getClaimTime() {
+			known.isDeniedByRack = true
+		}
+	}
+	if !accepted.IsEmpty() {
+		p.relayToMesh(&accepted)
+	}
+}
 
 // rackAnswers holds the racks that have had a working link to a reachable switch.
 type rackAnswers map[fabric.RackID]rackAnswer

@@ -56,6 +56,8 @@ type suspicion struct {
 	mayBeStale, isHolderCurrent bool
 	// isPostponed means that the decision waits for an absent switch, and that only starting switches wait for the decision.
 	isPostponed bool
+	// isDeniedByRack follows a wire.RackDenial of record.
+	isDeniedByRack bool
 }
 
 // HasUnverifiedRecords reports whether some old record awaits a decision that is not postponed.
@@ -225,12 +227,17 @@ func (p *Peer) receiveDenial(now fabric.Instant, message *wire.Denial) {
 		s.applyDenial(now, record)
 		s.withdrawUnproven(now, record)
 	}
-	for _, other := range s.reflectors {
+	p.relayToMesh(message)
+	s.sendDenials()
+}
+
+// relayToMesh sends message to every reflector, if p is a switch.
+func (p *Peer) relayToMesh(message wire.Message) {
+	for _, other := range p.server.reflectors {
 		if !p.isReflector && other.isIntroduced {
 			other.transport.Send(message)
 		}
 	}
-	s.sendDenials()
 }
 
 // applyDenial ends the suspicion of denied, or of an earlier claim, and queues the decision for its holders.
@@ -323,10 +330,11 @@ func (s *Server) reviewUnverifiedRecords(now fabric.Instant) (hasWork bool) {
 	}
 	var inquiry []unverifiedRecord
 	var origin wire.Origin
+	returnedAt := s.Tracker.GetReturnTime()
 	for budget := s.config.Parameters.CollectionBudget; set.unreviewedCount > 0 && budget > 0; budget -= segmentCost {
 		known := set.queue[0]
 		set.queue, set.unreviewedCount = set.queue[1:], set.unreviewedCount-1
-		if set.byKey[known.record.getKey()] != known || s.applyDecision(now, known) {
+		if set.byKey[known.record.getKey()] != known || s.applyDecision(now, returnedAt, known) {
 			continue
 		}
 		set.queue = append(set.queue, known)
@@ -347,8 +355,8 @@ func (s *Server) reviewUnverifiedRecords(now fabric.Instant) (hasWork bool) {
 	return set.unreviewedCount > 0 || !s.HasUnverifiedRecords() && len(set.hasRack) > 0
 }
 
-// applyDecision reports whether known is decided.
-func (s *Server) applyDecision(now fabric.Instant, known *suspicion) (isDecided bool) {
+// applyDecision reports whether known is decided. returnedAt is from recovery.Tracker.GetReturnTime.
+func (s *Server) applyDecision(now, returnedAt fabric.Instant, known *suspicion) (isDecided bool) {
 	record := known.record
 	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
 	relation := record.compareWith(segment)
@@ -359,7 +367,8 @@ func (s *Server) applyDecision(now fabric.Instant, known *suspicion) (isDecided 
 	case s.getHistory().provesWithdrawal(segment, record, known.origin.Held) || record.isAnnounced() && s.host.IsRackRetired(record.getRack()):
 		s.applyDenial(now, record)
 		return true
-	case s.hasRackDenied(record, known.origin) || isAnswerable && isAnswered && rack.answeredAt >= known.askedAt.Add(denialTime):
+	case s.hasRackDenied(record, known.origin) || isAnswerable && isAnswered && rack.answeredAt >= known.askedAt.Add(denialTime),
+		known.isDeniedByRack && rack.dueAt == 0 && isAnswered:
 		s.unverifiedRecords.remove(known)
 		s.deferDenial(known)
 		return true
@@ -376,6 +385,10 @@ func (s *Server) applyDecision(now fabric.Instant, known *suspicion) (isDecided 
 		s.unverifiedRecords.hasRack[record.getRack()], known.hasReachedAll = true, false
 		return false
 	case !isAnswered:
+		return false
+	case returnedAt > known.repeatedAt:
+		// The inquiry may have missed a source, which is asked again once it has a session.
+		known.hasReachedAll = returnedAt == fabric.Never
 		return false
 	default:
 		s.unverifiedRecords.merged = append(s.unverifiedRecords.merged, unprovenRecord{record, known.origin})
@@ -399,6 +412,5 @@ func (s *Server) precedesLoss(origin wire.Origin, record unverifiedRecord) bool 
 // hasRackDenied reports whether the rack of record has had a link since that was held, and has none now.
 func (s *Server) hasRackDenied(record unverifiedRecord, origin wire.Origin) bool {
 	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
-	return rack.dueAt == 0 && rack.answeredAt != 0 && record.isAnnounced() && !origin.IsBackup && record.compareWith(segment) == relationAbsent &&
-		s.host.ReadClock(rack.answeredAt) >= max(origin.Held.Start, origin.Held.End, record.getClaimTime()).Add(denialTime)
+	return rack.dueAt == 0 && rack.answeredAt != 0 && record.compareWith(segment) == relationAbsent && isDeniedAt(s.host.ReadClock(rack.answeredAt), record, origin)
 }

@@ -355,3 +355,32 @@ func TestAbsentReflectorStopsTheWatermarkBelowTheVerifiedTime(t *testing.T) {
 		t.Errorf("verified up to %d with the watermark %d, expected %d and 1 less", actual.VerifiedAt, actual.Watermark, stored.VerifiedAt)
 	}
 }
+
+func TestRackDenialCountsOnlyFromASwitchOfThatRack(t *testing.T) {
+	for _, hasRack := range []bool{false, true} {
+		f, records := newServingFixture(t), newOldRecords()
+		if hasRack {
+			f.client.peer.Racks.Add(records.Addresses[0].Rack)
+		}
+		f.send(f.client, &wire.UnverifiedRecords{Origin: wire.Origin{Held: fabric.Span{End: oldClaim}}, Records: records})
+		f.send(f.client, &wire.RackDenial{Records: wire.Records{Addresses: records.Addresses}})
+		f.runFor(2 * time.Second)
+		f.requireOutcome(outcome{hasAddress: !hasRack, hasBinding: true})
+	}
+}
+
+func TestInquiryIsRepeatedForASourceThatHasLostItsSession(t *testing.T) {
+	f := newServerFixture(t, node.StoreMetadata{Retention: node.Retention{VerifiedAt: oldClaim + 1}}, newOldRecords())
+	f.connect(f.neighbor, 1)
+	f.connect(f.client, 1)
+	f.runFor(inquiryTime / 2)
+	f.client.peer.CloseSession(f.now)
+	if f.runFor(2 * inquiryTime); !f.server.HasUnverifiedRecords() {
+		t.Fatal("the records are decided without a source that is not skipped")
+	}
+	f.client.history = newHistory(testWatermark + 1)
+	f.connect(f.client, 1)
+	f.client.peer.Racks.Add(1)
+	f.runFor(2 * inquiryTime)
+	f.requireOutcome(outcome{})
+}

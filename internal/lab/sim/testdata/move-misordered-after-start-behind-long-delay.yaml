@@ -1,3 +1,4 @@
+# Fabric time steps back, and a sibling without a reflector relays a frame with a date by the former time.
 seed: 92004218
 topology:
     sites: 1

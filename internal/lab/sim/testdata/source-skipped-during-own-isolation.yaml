@@ -1,4 +1,4 @@
-# stale_overrides at 32.5738 s: 02:00:00:00:00:23 in VNI 3 (managed: false): switch-4 points to rack 3 after the newer rack 1
+# A reflector has skipped a source during its own isolation, and completes a switch that had reached that source through another.
 seed: 72003459
 topology:
     sites: 2
