@@ -58,7 +58,7 @@ func (user User) Validate() error {
 func ParseUser(certificate *x509.Certificate) (User, error) {
 	units := certificate.Subject.OrganizationalUnit
 	if len(units) != 1 || !slices.Contains([]Access{AccessReader, AccessOperator, AccessAgent}, Access(units[0])) {
-		return User{}, fmt.Errorf("invalid certificate subject %q: expected OU=%s, OU=%s or OU=%s", certificate.Subject, AccessOperator, AccessReader, AccessAgent)
+		return User{}, fmt.Errorf("invalid certificate subject %q: expected OU=%s or OU=%s or OU=%s", certificate.Subject, AccessOperator, AccessReader, AccessAgent)
 	}
 	user := User{Access: Access(units[0]), Name: certificate.Subject.CommonName}
 	for _, uri := range certificate.URIs {
