@@ -21,15 +21,12 @@ type Migration struct {
 	// VM is the VM in its present rack, whose process is Source.
 	VM     api.VMName
 	Source *Client
-	// TargetRack is hosted by Destination, which may be Source.
+	// TargetRack is hosted by Destination, which may be Source. For a live migration it may be the VM's own rack.
 	TargetRack  fabric.RackID
 	Destination *Client
 }
 
-// Device is the destination's device in a live migration, with the fields of api.VM. An empty name or namespace is that of the source.
-type Device struct {
-	TAP, Interface, Namespace string
-}
+func (migration Migration) isWithinRack() bool { return migration.TargetRack == migration.VM.Rack }
 
 func (migration Migration) getTargetName() api.VMName {
 	return api.VMName{Rack: migration.TargetRack, VNI: migration.VM.VNI, MAC: migration.VM.MAC}
@@ -141,7 +138,8 @@ func (migration Migration) attachInactiveVM(ctx context.Context, vm api.VM) (api
 
 // Prepare begins a live migration. It copies the VM's settings to an inactive port of the destination, on device. Traffic
 // stays at the source until the guest sends RARP from that port, or until Activate. The call can be repeated.
-func (migration Migration) Prepare(ctx context.Context, device Device) (api.VM, error) {
+// An empty name or namespace in device is that of the source.
+func (migration Migration) Prepare(ctx context.Context, device api.Device) (api.VM, error) {
 	name := migration.VM
 	source, err := migration.Source.FindVM(ctx, name)
 	switch {
@@ -163,6 +161,10 @@ func (migration Migration) Prepare(ctx context.Context, device Device) (api.VM, 
 		vm.TAP, vm.Interface = device.TAP, device.Interface
 	}
 	vm.Namespace = cmp.Or(device.Namespace, vm.Namespace)
+	if migration.isWithinRack() {
+		device = api.Device{TAP: vm.TAP, Interface: vm.Interface, Namespace: vm.Namespace}
+		return api.PrepareDevice.Call(ctx, migration.Source, api.DeviceRequest{VMName: name, Device: device})
+	}
 	if vm, err = migration.attachInactiveVM(ctx, vm); err != nil {
 		return vm, err
 	}
@@ -186,13 +188,16 @@ func (migration Migration) Pause(ctx context.Context) (api.VM, error) {
 
 // Activate moves the address to the destination, for a hypervisor that sends no RARP.
 func (migration Migration) Activate(ctx context.Context) (api.VM, error) {
+	if migration.isWithinRack() {
+		return api.CommitDevice.Call(ctx, migration.Source, migration.VM)
+	}
 	return api.ActivateVM.Call(ctx, migration.Destination, migration.getTargetName())
 }
 
 // Finish waits until the address is durable at the destination, and then detaches the source. The call can be repeated.
 func (migration Migration) Finish(ctx context.Context) (api.VM, error) {
 	status, err := migration.Destination.WaitUntilDurable(ctx, migration.getTargetName())
-	if err == nil {
+	if err == nil && !migration.isWithinRack() {
 		_, err = migration.Source.DetachVM(ctx, api.DetachRequest{VMName: migration.VM, IsMigration: true, IsMissingOK: true})
 	}
 	return status.VM, err
@@ -200,7 +205,10 @@ func (migration Migration) Finish(ctx context.Context) (api.VM, error) {
 
 // Cancel detaches the destination, and gives the address and its frames back to the source. The call can be repeated.
 func (migration Migration) Cancel(ctx context.Context) (api.VM, error) {
-	_, detachErr := migration.Destination.DetachVM(ctx, api.DetachRequest{VMName: migration.getTargetName(), IsMigration: true, IsMissingOK: true})
+	var detachErr error
+	if !migration.isWithinRack() {
+		_, detachErr = migration.Destination.DetachVM(ctx, api.DetachRequest{VMName: migration.getTargetName(), IsMigration: true, IsMissingOK: true})
+	}
 	// The guest needs its frames also if the destination has failed.
 	vm, err := api.ActivateVM.Call(ctx, migration.Source, migration.VM)
 	return vm, errors.Join(err, detachErr)

@@ -36,7 +36,7 @@ func (client *Client) WaitUntilDurable(ctx context.Context, name api.VMName) (ap
 	for {
 		status, err := api.WaitForVM.Call(ctx, client, api.WaitRequest{VMName: name, TimeoutSeconds: api.MaxWaitSeconds})
 		switch {
-		case err != nil || status.State == api.VMDurable:
+		case err != nil || status.State == api.VMDurable && status.NextDevice == nil:
 			return status, err
 		case status.State == api.VMRefused:
 			return status, api.Errorf(api.CodeNotAdmitted, "VM %v is refused: %s", name.MAC, status.Cause)

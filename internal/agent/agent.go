@@ -47,6 +47,8 @@ type Agent struct {
 	portNames map[portNameKey]api.VMName
 	// configured holds the entries of vms, which the rack hosts without an attachment.
 	configured map[api.VMName]config.VM
+	// Local runs the migrations within a rack.
+	Local LocalMigrator
 	// stopWorkers ends watchVMs, and waits for that.
 	stopWorkers func()
 }
@@ -58,6 +60,8 @@ func (agent *Agent) RegisterHandlers(server *admin.Server) {
 	admin.Handle(server, api.UpdateVM, agent.UpdateVM)
 	admin.Handle(server, api.ActivateVM, agent.ActivateVM)
 	admin.Handle(server, api.PrepareDeparture, agent.PrepareDeparture)
+	admin.Handle(server, api.PrepareDevice, agent.Local.PrepareDevice)
+	admin.Handle(server, api.CommitDevice, agent.Local.CommitDevice)
 	admin.Handle(server, api.PauseVM, agent.PauseVM)
 	admin.Handle(server, api.BeginMigration, agent.BeginMigration)
 	admin.Handle(server, api.CommitMigration, agent.CommitMigration)
@@ -94,7 +98,7 @@ func (agent *Agent) takeSnapshot(name api.VMName) vmSnapshot {
 	}
 	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: agent.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs, FurtherIPs: status.FurtherIPs}
 	// The counters change with each frame, and begin anew with each process.
-	snapshot.saved.Drops = nil
+	snapshot.saved.Drops, snapshot.saved.NextDevice = nil, nil
 	snapshot.saved.GuestTargets, snapshot.saved.LocationEpochTimes = status.ProbeTargets, status.LocationEpochTimes
 	snapshot.saved.HasExpiredDeparture, snapshot.saved.IsConfigured = status.HasExpiredDeparture, snapshot.isConfigured && snapshot.detached == nil
 	if attached := snapshot.attached; attached != nil {
@@ -102,6 +106,9 @@ func (agent *Agent) takeSnapshot(name api.VMName) vmSnapshot {
 		snapshot.saved.Identity, snapshot.saved.WasAttachedInactive = attached.origin.Identity, attached.origin.WasAttachedInactive
 		if agent.host.IsDeletionPending(name.Rack, name.GetKey()) {
 			snapshot.saved.Deletion = attached.origin.Deletion
+		}
+		if attached.standby != nil {
+			snapshot.saved.Standby = new(attached.standby.savedStandby)
 		}
 		if attached.failure != "" {
 			snapshot.saved.State, snapshot.saved.Failure = attached.stateBeforeFailure, attached.failure
@@ -180,7 +187,8 @@ func (agent *Agent) detachVM(request api.DetachRequest) (api.VM, error) {
 // ActivateVM serves api.ActivateVM.
 func (agent *Agent) ActivateVM(_ context.Context, name api.VMName) (api.VM, error) {
 	defer agent.locks.lockVM(name)()
-	if _, err := agent.inspectHostedVM(name); err != nil {
+	snapshot, err := agent.inspectHostedVM(name)
+	if err = cmp.Or(err, agent.Local.cancelStandby(snapshot.attached)); err != nil {
 		return api.VM{}, err
 	}
 	if err := agent.saveActivation(name); err != nil {
@@ -213,6 +221,9 @@ func (agent *Agent) describeVM(status *rack.VMStatus) api.VMStatus {
 		result.TAP, result.Interface, result.Namespace = attached.origin.TAP, attached.origin.Interface, attached.origin.Namespace
 		result.Policy, result.PortName = attached.origin.Policy, attached.origin.PortName
 		result.Cause = cmp.Or(attached.failure, result.Cause)
+		if attached.standby != nil {
+			result.NextDevice = new(attached.standby.Device)
+		}
 	}
 	return result
 }
@@ -250,7 +261,7 @@ func (agent *Agent) WaitForVM(ctx context.Context, request api.WaitRequest) (api
 	if err := agent.pollLoop(ctx, time.Now().Add(timeout), func(fabric.Instant) (bool, error) {
 		status, err := agent.host.GetVM(request.Rack, request.GetKey())
 		result = agent.describeVM(&status)
-		return status.State == api.VMDurable || status.State == api.VMRefused || status.State == api.VMFailed, err
+		return status.State == api.VMDurable && result.NextDevice == nil || status.State == api.VMRefused || status.State == api.VMFailed, err
 	}); err != nil {
 		return result, err
 	}

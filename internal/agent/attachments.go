@@ -25,13 +25,15 @@ const (
 
 // attachment is a VM that the API has attached.
 type attachment struct {
-	// origin is the VM as the rack has received it. It does not change after that.
+	// origin is the VM as the rack has received it. Only an update, or a migration within the rack, changes it.
 	origin savedVM
 	// isRestored and abortedOffer are those of rack.Arrival.
 	isRestored   bool
 	abortedOffer *rack.Offer
 	// device needs the VM's lock. It is nil for an emulated VM, and after its release.
 	device Device
+	// standby is nil unless a migration within the rack is prepared.
+	standby *standby
 	// abandonedOffer is that of the migration from which the VM has returned by a timeout, or nil.
 	abandonedOffer *api.VM
 
@@ -80,6 +82,7 @@ func (agent *Agent) addVM(added, previous *attachment) error {
 	case err != nil && !sharesDevice && added.device != nil:
 		added.takeDevice().Revert()
 	case err == nil:
+		_ = agent.Local.cancelStandby(previous)
 		if device := previous.takeDevice(); device != nil && !sharesDevice {
 			device.Release(false)
 		}
@@ -124,13 +127,7 @@ func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 	}
 	delete(agent.detachments, name)
 	if added.device != nil {
-		added.watched = added.device
-		if err := added.device.Watch(driver.DeviceReader{
-			HandleFrame: func(now, sentAfter fabric.Instant, frame []byte) { agent.handleFrame(now, sentAfter, added, frame) },
-			HandleError: func(err error) { agent.failVM(added, err.Error()) },
-		}); err != nil {
-			agent.failVM(added, err.Error())
-		}
+		agent.watchDevice(added, added.device)
 	}
 	if added.origin.TargetRack != fabric.NoRack {
 		// The target was valid when it was saved.
@@ -146,10 +143,12 @@ func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 func (agent *Agent) removeVM(snapshot *vmSnapshot, detached *detachment) (Device, error) {
 	name := snapshot.saved.GetName()
 	apply := func(now fabric.Instant) error { return agent.applyDetachment(now, detached) }
+	detached.Last.Standby = nil
 	if err := agent.saveDetachment(detached, snapshot.isConfigured, apply); err != nil {
 		return nil, err
 	}
 	// A failed save is repeated.
+	_ = agent.Local.cancelStandby(snapshot.attached)
 	_ = agent.saveChange(name)
 	return snapshot.attached.takeDevice(), nil
 }
@@ -188,7 +187,21 @@ func (agent *Agent) forgetAttachment(name api.VMName) {
 	delete(agent.attachments, name)
 }
 
+// watchDevice runs on the loop, or before it.
+func (agent *Agent) watchDevice(attached *attachment, device Device) {
+	attached.watched = device
+	if err := device.Watch(driver.DeviceReader{
+		HandleFrame: func(now, sentAfter fabric.Instant, frame []byte) { agent.handleFrame(now, sentAfter, attached, frame) },
+		HandleError: func(err error) { agent.failVM(attached, err.Error()) },
+	}); err != nil {
+		agent.failVM(attached, err.Error())
+	}
+}
+
 func (agent *Agent) unwatchDevice(attached *attachment) {
+	if attached.standby != nil {
+		attached.standby.device.Unwatch()
+	}
 	if attached.watched != nil {
 		attached.watched.Unwatch()
 	}
@@ -261,10 +274,13 @@ func (agent *Agent) failVM(failed *attachment, cause string) {
 }
 
 // verifyDevice needs the VM's lock. If its device is gone, or hasFailed is set, it fails the VM, releases the device
-// and returns false.
+// and returns false. It also returns false if it has ended a migration within the rack.
 func (agent *Agent) verifyDevice(attached *attachment, hasFailed bool) (isIntact bool) {
 	if attached.device == nil {
 		return true
+	}
+	if !hasFailed && agent.Local.verifyStandby(attached) {
+		return false
 	}
 	if !hasFailed {
 		cause := attached.device.Verify()
@@ -273,6 +289,7 @@ func (agent *Agent) verifyDevice(attached *attachment, hasFailed bool) (isIntact
 			return true
 		}
 	}
+	agent.logSaveError(attached.origin.GetName(), agent.Local.cancelStandby(attached))
 	// The descriptor would keep a deleted network namespace in existence.
 	attached.takeDevice().Release(false)
 	return false

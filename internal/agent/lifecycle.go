@@ -36,6 +36,7 @@ func Start(options Options) (*Agent, error) {
 		store: store, changes: changeSet{counts: map[api.VMName]int{}}, configured: listConfiguredVMs(options.Settings),
 		attachments: map[api.VMName]*attachment{}, detachments: map[api.VMName]*detachment{}, portNames: map[portNameKey]api.VMName{},
 	}
+	agent.Local = LocalMigrator{agent}
 	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
 		agent.markChanged(api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
 	})
@@ -81,8 +82,11 @@ func (agent *Agent) Close() {
 	}
 	agent.store.Close()
 	for _, attached := range agent.attachments {
-		if device := attached.takeDevice(); device != nil {
-			device.Close()
+		if attached.standby != nil {
+			attached.standby.device.Close()
+		}
+		if attached.device != nil {
+			attached.device.Close()
 		}
 	}
 }

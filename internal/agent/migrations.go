@@ -52,6 +52,9 @@ func (agent *Agent) startDeparture(name api.VMName, target fabric.RackID) (api.V
 func (agent *Agent) PauseVM(ctx context.Context, name api.VMName) (vm api.VM, _ error) {
 	err := agent.callWhenPausable(ctx, name, func(now fabric.Instant) error {
 		vm = agent.takeSnapshot(name).saved.VM
+		if agent.Local.pausePort(name) {
+			return nil
+		}
 		return agent.host.Migrator.PauseVM(now, name.Rack, name.GetKey())
 	})
 	return vm, err

@@ -32,6 +32,8 @@ type savedVM struct {
 	IsConfigured bool `json:"configured,omitempty"`
 	// TargetRack is the destination of a prepared migration.
 	TargetRack fabric.RackID `json:"to_rack,omitempty"`
+	// Standby is the destination of a prepared migration within the rack.
+	Standby *savedStandby `json:"standby,omitempty"`
 	// HasExpiredDeparture is rack.VMStatus.HasExpiredDeparture.
 	HasExpiredDeparture bool `json:"departure_expired,omitempty"`
 	// ImportedFileTime is the modification time of an imported file with a device but no Identity, until that VM is restored.

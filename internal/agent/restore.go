@@ -85,9 +85,15 @@ func (agent *Agent) restoreAttachment(saved savedVM) error {
 	if err := agent.restoreDeletion(saved.Deletion); err != nil {
 		return err
 	}
-	restored, failure := &attachment{origin: saved, isRestored: true}, saved.Failure
+	restored, failure, next := &attachment{origin: saved, isRestored: true}, saved.Failure, saved.Standby
+	restored.origin.Standby = nil
 	if hasDevice(&saved.VM) && failure == "" {
-		if err := agent.reopenDevice(restored); err != nil {
+		err := agent.reopenDevice(restored)
+		if err != nil && next != nil {
+			next.replaceDevice(&restored.origin)
+			next, err = nil, agent.reopenDevice(restored)
+		}
+		if err != nil {
 			failure = err.Error()
 		}
 	}
@@ -97,10 +103,13 @@ func (agent *Agent) restoreAttachment(saved savedVM) error {
 		}
 		return err
 	}
-	if failure != "" {
+	switch {
+	case failure != "":
 		agent.failVM(restored, failure)
-	} else if restored.origin.Identity != saved.Identity {
+	case restored.origin.Identity != saved.Identity:
 		agent.markChanged(saved.GetName())
+	case next != nil:
+		agent.Local.restoreStandby(restored, next)
 	}
 	return nil
 }

@@ -162,8 +162,20 @@ func (lifecycle *lifecycle) announceGuest(now fabric.Instant, rack *rack, index 
 // isActivatedBy reports whether frame shows that the guest of a prepared VM has arrived. The guest of a restored one
 // may have sent its RARP while no process read the device.
 func (entry *vm) isActivatedBy(frame []byte) bool {
-	return packet.GetSource(frame) == entry.key.MAC &&
-		(packet.GetEtherType(frame) == packet.EtherTypeRARP || entry.isRestored && !packet.IsAutoconfiguration(frame))
+	return IsArrivalFrame(frame, entry.key.MAC, entry.isRestored)
+}
+
+// IsArrivalFrame reports whether frame shows that the guest with mac runs at a prepared port. With mayHaveMissedRARP, other frames than RARP do.
+func IsArrivalFrame(frame []byte, mac fabric.MAC, mayHaveMissedRARP bool) bool {
+	return len(frame) >= packet.EthernetHeaderSize && packet.GetSource(frame) == mac &&
+		(packet.GetEtherType(frame) == packet.EtherTypeRARP || mayHaveMissedRARP && !packet.IsAutoconfiguration(frame))
+}
+
+// ReplacePort sends the frames for the VM with key to device from now on. It ignores a VM without a port.
+func (host *Host) ReplacePort(id fabric.RackID, key fabric.Key, device Port) {
+	if rack := host.racksByID[id]; rack != nil && rack.ports.byKey[key] != nil {
+		rack.ports.byKey[key].device = device
+	}
 }
 
 // admitPortFrame records that the guest of port has sent frame. It returns the source VM, or nil if it drops frame.

@@ -286,6 +286,9 @@ func newWaitCommand() *cobra.Command {
 			if err == nil {
 				err = result.Write(command, vm, writeVMs(vm))
 			}
+			if err == nil && vm.NextDevice != nil {
+				return result.NewNegative(fmt.Errorf("the VM has not moved to its prepared device %q", vm.NextDevice.TAP+vm.NextDevice.Interface))
+			}
 			if err == nil && vm.State != api.VMDurable {
 				return result.NewNegative(fmt.Errorf("the VM is %s, not durable", vm.State))
 			}

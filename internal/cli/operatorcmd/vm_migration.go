@@ -55,10 +55,12 @@ func newPrepareCommand() *cobra.Command {
 	var destination vmDestination
 	var device api.VM
 	command := options.newCommand("prepare", "Attach the destination of a live migration, inactive", "prepared in", func(ctx context.Context) (api.VM, error) {
-		return destination.newMigration(&options).Prepare(ctx, client.Device{TAP: device.TAP, Interface: device.Interface, Namespace: getNamespacePath(device.Namespace)})
+		return destination.newMigration(&options).Prepare(ctx, api.Device{TAP: device.TAP, Interface: device.Interface, Namespace: getNamespacePath(device.Namespace)})
 	})
 	command.Long = `Copy a VM's settings to an inactive port in another rack. Its traffic stays in its rack until the guest
-sends RARP from that port, or until 'evpn vm activate'. The device's name and namespace default to the source's.`
+sends RARP from that port, or until 'evpn vm activate'. The device's name and namespace default to the source's.
+
+Within one rack the VM only changes its device, and the source needs no detach.`
 	command.Example = "  evpn vm prepare --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --to-rack 2 --to-interface vm2"
 	destination.addFlags(command, &options)
 	addDeviceFlags(command, &device, "to-")
@@ -79,9 +81,14 @@ They wait at the destination until its activation. After 5 s, or 'evpn vm activa
 
 func newActivateCommand() *cobra.Command {
 	var options vmOptions
+	var shouldCommitDevice bool
 	command := options.newCommand("activate", "Move a VM's address to its inactive port", "activated in", func(ctx context.Context) (api.VM, error) {
+		if shouldCommitDevice {
+			return api.CommitDevice.Call(ctx, options.client, options.vm.GetName())
+		}
 		return api.ActivateVM.Call(ctx, options.client, options.vm.GetName())
 	})
+	command.Flags().BoolVar(&shouldCommitDevice, "next-device", false, "complete a migration within the rack, instead of canceling it")
 	command.Example = "  evpn vm activate --admin rack.sock --rack 2 --vni 100 --mac 02:00:00:00:00:14"
 	options.requireExistingVM(command)
 	return command
