@@ -50,8 +50,10 @@ type Status struct {
 	// PermanentDrains has the Rack of each drain without it. A drain that 0.2 has saved is in neither.
 	PermanentDrains []fabric.RackID `json:"permanent_drains,omitempty"`
 	// AddressCount is the number of live addresses in the table, or of VMs in a rack process.
-	AddressCount int            `json:"addresses"`
-	Sockets      SocketCounters `json:"sockets"`
+	AddressCount int `json:"addresses"`
+	// CachedAddressCount is the part of AddressCount that a switch with import: on_demand holds of other switches' racks in partial tables.
+	CachedAddressCount int            `json:"cached_addresses,omitempty"`
+	Sockets            SocketCounters `json:"sockets"`
 	// TLS is nil without TLS.
 	TLS *TLSCounters `json:"tls,omitempty"`
 	// Certificate is nil without TLS.

@@ -12,7 +12,7 @@ var DefaultListen = fabric.Endpoint{IP: 127<<24 | 1, Port: 1790}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (policy *Import) UnmarshalText(text []byte) (err error) {
-	*policy, err = ParseEnum(string(text), ImportLocal, ImportAll)
+	*policy, err = ParseEnum(string(text), ImportLocal, ImportAll, ImportOnDemand)
 	return err
 }
 
@@ -36,6 +36,7 @@ func (edge *Switch) ApplyDefaults() {
 	edge.Limits.applyDefaults()
 	edge.RecoveryTimeout = cmp.Or(edge.RecoveryTimeout, DefaultRecoveryTimeout)
 	edge.Import = cmp.Or(edge.Import, ImportLocal)
+	edge.LookupThreshold = cmp.Or(edge.LookupThreshold, DefaultLookupThreshold)
 	edge.AddressTimeout = cmp.Or(edge.AddressTimeout, DefaultAddressTimeout)
 	edge.SegmentHoldDown = cmp.Or(edge.SegmentHoldDown, DefaultSegmentHoldDown)
 	edge.UnderlayMTU = cmp.Or(edge.UnderlayMTU, DefaultUnderlayMTU)

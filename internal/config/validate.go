@@ -151,6 +151,7 @@ func (edge *Switch) Validate(newError ErrorFunc) error {
 	check.requireRouter(&edge.Router)
 	check.requireUnderlayMTU(edge.UnderlayMTU)
 	check.requireDuration("address_timeout", edge.AddressTimeout, time.Millisecond, maxDuration)
+	check.require(edge.LookupThreshold >= 1 && edge.LookupThreshold <= MaxLookupThreshold, "lookup_threshold", "expected 1 to %d records, got %d", MaxLookupThreshold, edge.LookupThreshold)
 	check.requireDuration("segment_hold_down", edge.SegmentHoldDown, time.Millisecond, maxDuration)
 	check.require(len(edge.Reflectors) > 0, "reflectors", "required: expected at least one reflector")
 	check.requirePeers("", "reflectors", edge.Reflectors)

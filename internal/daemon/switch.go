@@ -35,7 +35,7 @@ func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logg
 
 	process.handleStatus(func(now fabric.Instant) (api.Status, any) {
 		detail := machine.GetStatus(now)
-		return api.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount}, detail
+		return api.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount, CachedAddressCount: detail.CachedAddressCount}, detail
 	})
 	process.handleInspection(machine)
 	process.handleSwitchOperations(machine)

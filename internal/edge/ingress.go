@@ -12,11 +12,16 @@ import (
 // receiveFrame handles a frame from a rack.
 func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	s.links.CaptureFrame(l, p.VNI, p.Frame)
-	source, destination := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, packet.GetDestination(p.Frame)
 	if !packet.HasValidSource(p.VNI, p.Frame) {
 		s.device.Drops[node.DropMalformed]++
-		return
+	} else if !learning.IsAddressResolution(p.Frame) || !s.holdForIPs(now, l, p) {
+		s.handleFrame(now, l, p)
 	}
+}
+
+// handleFrame learns from a valid frame, and forwards it.
+func (s *Switch) handleFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	source, destination := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, packet.GetDestination(p.Frame)
 	if (destination == vrf.GatewayMAC || !s.device.Networks.IsEmpty()) && s.receiveGatewayFrame(now, l, source, p) {
 		return
 	}

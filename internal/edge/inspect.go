@@ -16,20 +16,21 @@ type Status struct {
 	RouterID  fabric.RouterID `json:"router_id"`
 	IsServing bool            `json:"serving"`
 	// IsSettled means that Reasons is empty. admin.Status carries them in the API.
-	IsSettled      bool              `json:"settled"`
-	Reasons        api.Reasons       `json:"-"`
-	IsDrained      bool              `json:"drained"`
-	IsIsolated     bool              `json:"isolated"`
-	FabricTime     fabric.Timestamp  `json:"fabric_time"`
-	AddressCount   int               `json:"addresses"`
-	SegmentCount   int               `json:"tenant_segments"`
-	TaskCount      int               `json:"pending_addresses"`
-	DuplicateCount int               `json:"duplicate_addresses"`
-	Counters       device.Counters   `json:"counters"`
-	Drops          map[string]uint64 `json:"drops"`
-	FrozenCount    int               `json:"frozen_addresses"`
-	HeldCount      int               `json:"held_packets"`
-	Routing        vrf.Status        `json:"routing"`
+	IsSettled          bool              `json:"settled"`
+	Reasons            api.Reasons       `json:"-"`
+	IsDrained          bool              `json:"drained"`
+	IsIsolated         bool              `json:"isolated"`
+	FabricTime         fabric.Timestamp  `json:"fabric_time"`
+	AddressCount       int               `json:"addresses"`
+	CachedAddressCount int               `json:"cached_addresses"`
+	SegmentCount       int               `json:"tenant_segments"`
+	TaskCount          int               `json:"pending_addresses"`
+	DuplicateCount     int               `json:"duplicate_addresses"`
+	Counters           device.Counters   `json:"counters"`
+	Drops              map[string]uint64 `json:"drops"`
+	FrozenCount        int               `json:"frozen_addresses"`
+	HeldCount          int               `json:"held_packets"`
+	Routing            vrf.Status        `json:"routing"`
 	// The latencies run from the time in a record's sequence number to its arrival at this switch.
 	AddressLatency    node.LatencyHistogram `json:"address_latency"`
 	WithdrawalLatency node.LatencyHistogram `json:"withdrawal_latency"`
@@ -44,6 +45,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 		HeldCount: s.forwarder.CountHeld() + s.router.CountHeld(), Routing: s.device.Networks.GetStatus(), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
 		Reasons: s.listReasons(),
 	}
+	status.CachedAddressCount = s.tenants.CountCached()
 	status.IsSettled = len(status.Reasons) == 0
 	for reason, count := range s.device.Drops {
 		status.Drops[node.DropReason(reason).String()] = count
@@ -74,7 +76,7 @@ func (s *Switch) CheckComplete(vni fabric.VNI) error {
 	if !s.device.HasTable {
 		return fmt.Errorf("%w: the switch has no table yet (%v)", node.ErrNotReady, s.listServiceReasons())
 	}
-	if tenant := s.tenants.Find(vni); tenant != nil && !tenant.IsComplete() {
+	if tenant := s.tenants.Find(vni); tenant != nil && !tenant.IsComplete() && tenant.GetState() != node.SegmentOnDemand {
 		return fmt.Errorf("%w: the switch is joining tenant segment %d", node.ErrNotReady, vni)
 	}
 	return nil

@@ -32,7 +32,8 @@ type Switch struct {
 	neighborCache learning.NeighborCache
 	router        irb.Router
 	// client runs the replication protocol for the feeds and the tenant segments.
-	client *replica.Client
+	client      *replica.Client
+	awaitingIPs ipQueue
 	// received is reused for the packet being handled.
 	received packet.Packet
 }
@@ -45,6 +46,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 	s.paths = paths.MakeSelector(d, &s.links, s.learner.RestartExpiry)
 	s.client = replica.NewClient(replica.ClientConfig{
 		Racks: s.links.GetRacks(), ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: d.Parameters,
+		Policy: getLookupPolicy(&settings), Partial: partialHost{s},
 	}, replicaHost{s})
 	s.tenants = tenants.MakeSet(d, &s.links, &s.paths, s.client)
 	s.forwarder = forwarding.MakeForwarder(d, &s.links, &s.paths, &s.tenants, environment.Seed^uint64(environment.WallClock), s.neighborCache.SnoopThirdParty)
@@ -196,6 +198,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.feeds.AdvanceRacks()
 	s.feeds.AdvanceReplica(now)
 	deadline = min(deadline, s.router.Advance(now))
+	s.releaseAwaitingFrames(now)
 	s.forwarder.ReleaseHeld(now)
 	s.forwarder.ExpireMigrations(now)
 	deadline = min(deadline, s.paths.AdvanceEchoes(now, gracePeriod), s.forwarder.ContinueFloods(now), s.paths.AdvanceSearches(now))

@@ -15,6 +15,8 @@ const (
 	maxSynchronizations, maxSaturatedSynchronizations = 12, 3
 	slotTimeout                                       = 50 * time.Millisecond
 	bulkRetryInterval                                 = 3 * time.Millisecond
+	// fillInterval batches the chunks of a fill, because each write wakes the switch.
+	fillInterval = 15 * time.Millisecond
 )
 
 // bulk schedules the answers to the peers' requests.
@@ -24,6 +26,8 @@ type bulk struct {
 	// index that was last offered a chunk.
 	requesters []*peer
 	turn       int
+	// fillTurn is the same for the fills.
+	fillTurn int
 }
 
 // addRequester follows each request of p.
@@ -69,7 +73,7 @@ func (b *bulk) sendBulk(now fabric.Instant) fabric.Instant {
 	budget, window := r.parameters.BulkBudget, r.parameters.BulkWindow
 	reserve := budget / 4
 	b.requesters = slices.DeleteFunc(b.requesters, func(p *peer) bool {
-		p.isRequester = !p.isClosed && p.replica.HasRequests()
+		p.isRequester = !p.isClosed && (p.replica.HasRequests() || p.replica.HasFills())
 		return !p.isRequester
 	})
 	for idleCount := 0; idleCount < len(b.requesters) && budget > reserve; idleCount++ {
@@ -87,7 +91,30 @@ func (b *bulk) sendBulk(now fabric.Instant) fabric.Instant {
 	if budget <= reserve {
 		return min(now, b.sendSynchronizations(now, reserve))
 	}
-	return b.sendSynchronizations(now, budget)
+	if deadline := b.sendSynchronizations(now, budget); deadline != fabric.Never {
+		return min(deadline, b.sendFills(now, reserve/4))
+	}
+	return b.sendFills(now, budget)
+}
+
+// sendFills serves the fills in turn, each up to its rate. No frame waits for them.
+func (b *bulk) sendFills(now fabric.Instant, budget int) fabric.Instant {
+	deadline := fabric.Never
+	for range b.requesters {
+		b.fillTurn = (b.fillTurn + 1) % len(b.requesters)
+		p := b.requesters[b.fillTurn]
+		for cost := 1; cost > 0 && !p.isAbsent && p.GetBacklog() < b.reflector.parameters.BulkWindow; {
+			cost = p.replica.SendFill(now)
+			budget -= cost
+			if budget <= 0 {
+				return now
+			}
+		}
+		if p.replica.HasFills() {
+			deadline = now.Add(fillInterval)
+		}
+	}
+	return deadline
 }
 
 // sendSynchronizations finishes a few switches before it starts on the next. A switch merges three

@@ -33,6 +33,7 @@ type Counters struct {
 	QueueOverflows    uint64 `json:"queue_overflows"`
 	Resyncs           uint64 `json:"resyncs"`
 	BulkRecordsSent   uint64 `json:"bulk_records_sent"`
+	Lookups           uint64 `json:"lookups"`
 	Suspensions       uint64 `json:"suspensions"`
 	ClockSteps        uint64 `json:"clock_steps"`
 	Commits           uint64 `json:"commits"`
@@ -78,6 +79,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	lag := min(time.Duration(status.FabricTime-status.Watermark), now.Sub(r.recovery.startedAt)+r.config.TombstoneRetention)
 	status.CollectionLagSeconds, status.RetentionSeconds = lag.Seconds(), r.config.TombstoneRetention.Seconds()
 	replicated := r.server.Counters
+	status.Counters.Lookups = replicated.Lookups
 	status.Counters.QueueOverflows, status.Counters.Resyncs, status.Counters.BulkRecordsSent = replicated.Overflows, replicated.Reconciliations, replicated.BulkRecordsSent
 	for _, vni := range r.server.ListVNIs() {
 		status.TombstoneCount += r.server.GetTable(vni).CountTombstones()

@@ -25,7 +25,7 @@ const (
 	simGCPercent = 800
 	// maxDetailedFailures is the number of failing seeds of a batch that get their timelines printed.
 	maxDetailedFailures = 3
-	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, dense, large, recovery, extreme, loss, paths, split, or (simulator only) saturation or timers"
+	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, dense, fills, large, on_demand, recovery, extreme, loss, paths, split, or (simulator only) saturation or timers"
 )
 
 type simFlags struct {

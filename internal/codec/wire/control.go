@@ -150,6 +150,9 @@ func appendSplitControl(output writer, message Message) writer {
 			output = output.end()
 		}
 	default:
+		if encoded, isEncoded := output.putLookupMessage(message); isEncoded {
+			return encoded
+		}
 		return appendReplication(output, message)
 	}
 	return output
@@ -205,6 +208,7 @@ type controlStorage struct {
 	rackSegments      RackSegments
 	lease             Lease
 	replicationStorage
+	lookupStorage
 	signal       Signal
 	barrier      Barrier
 	barrierAck   BarrierAck
@@ -227,6 +231,9 @@ func (storage *controlStorage) decode(body []byte) (Message, error) {
 	}
 	if message == nil {
 		message = readNetworkMessage(&input, kind)
+	}
+	if message == nil {
+		message = storage.readLookupMessage(&input, kind)
 	}
 	if message == nil && !input.isInvalid {
 		return nil, nil

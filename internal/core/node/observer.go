@@ -69,7 +69,17 @@ const (
 	SegmentJoining
 	// SegmentComplete means that a reflector has sent every address.
 	SegmentComplete
+	// SegmentFilling means that the switch forwards by the resolved keys, while the other addresses arrive.
+	SegmentFilling
+	// SegmentOnDemand is SegmentFilling without a fill. It also ends the resolution of every key: an ObserveAddress follows
+	// for each live address that the switch keeps.
+	SegmentOnDemand
 )
+
+// IsPartial reports whether the table holds only the resolved keys. ObserveAddress reports each resolution, also of an absent key.
+func (state SegmentState) IsPartial() bool {
+	return state == SegmentFilling || state == SegmentOnDemand
+}
 
 // DetectionKind tells which mechanism declared a failure.
 type DetectionKind uint8

@@ -37,6 +37,8 @@ type Parameters struct {
 	ExclusivePullCount int
 	// JoinWindow bounds the requests that a starting switch has outstanding with each reflector.
 	JoinWindow int
+	// FillRate is the number of records per second at which a reflector fills the partial tables of one switch.
+	FillRate int
 	// PullWindow bounds the records that a reflector has requested and not received.
 	PullWindow int
 	// ReadinessBudget is the number of switches that one Advance tells that the table has become complete.
@@ -79,7 +81,7 @@ func GetDefaults() *Parameters {
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 1 << 13,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second, CreationPeerCount: 200,
 		RecoveryOfferDelay: 2 * time.Second, OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: time.Minute,
-		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, JoinWindow: 128, CollectionBudget: 1 << 16,
+		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, JoinWindow: 128, FillRate: 200_000, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
 		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,

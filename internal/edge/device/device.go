@@ -48,6 +48,8 @@ type Device struct {
 type Service struct {
 	// HasTable is set by the first complete synchronization.
 	HasTable bool
+	// HasFilledTable is set once no table is being filled. Until then racks prefer any sibling, which needs no reflector for an idle destination.
+	HasFilledTable bool
 	// IsLearning is set with HasTable, or earlier for reflectors that can recover only from the racks.
 	IsLearning bool
 	// AreLinksEnabled is set with IsLearning, or earlier for a rack that has no other switch.

@@ -36,7 +36,7 @@ func (s *Set) DescribePeers(now fabric.Instant) (peers []api.PeerInfo) {
 // AddServiceReasons adds why no reflector serves the switch.
 func (s *Set) AddServiceReasons(reasons *api.Reasons) {
 	isCatchingUp := !s.HasTable && slices.ContainsFunc(s.list, func(f *feed) bool { return f.isUsable() })
-	reasons.AddIf(isCatchingUp, api.Reason{Kind: api.ReasonCatchingUp})
+	reasons.AddIf(isCatchingUp || s.IsServing && s.client.CountFills() > 0, api.Reason{Kind: api.ReasonCatchingUp})
 	for _, f := range s.list {
 		reasons.AddIf(isCatchingUp && !f.isUsable() && !f.replica.IsSkipped(), api.Reason{Kind: api.ReasonSourceAwaited, Peer: f.RouterID})
 	}

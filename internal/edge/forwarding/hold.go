@@ -5,7 +5,6 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
 )
@@ -67,10 +66,18 @@ func (f *Forwarder) holdBroadcast(now fabric.Instant, p *packet.Packet, racks []
 	return refused
 }
 
-// holdForJoin queues a copy of p while the table of tenant is on its way, and reports whether it did. A VM that
+// holdForJoin queues a copy of p while the table of tenant, or the answer to a lookup, is on its way, and reports whether it did. A VM that
 // has just arrived sends before that.
 func (f *Forwarder) holdForJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
-	return tenant.GetState() == node.SegmentJoining && (f.IsOnline || !f.IsLearning) && f.enqueueHeld(now, p, fabric.NoRack, arrivedAt)
+	return !f.lookUpDestination(now, tenant, p) && (f.IsOnline || !f.IsLearning) && f.enqueueHeld(now, p, fabric.NoRack, arrivedAt)
+}
+
+// lookUpDestination reports whether the table of tenant has every record that p needs, and otherwise asks for those that it lacks.
+func (f *Forwarder) lookUpDestination(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) bool {
+	if p.Kind == packet.KindBroadcast {
+		return f.tenants.LookUpFloodedRacks(tenant)
+	}
+	return f.tenants.LookUpAddress(now, tenant, packet.GetDestination(p.Frame))
 }
 
 // holdForAddress queues a copy of p, whose destination is not in the table, and reports whether it did. A new VM's first frame

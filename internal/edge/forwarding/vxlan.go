@@ -65,6 +65,9 @@ func (f *Forwarder) ReceiveVXLAN(now fabric.Instant, from fabric.Endpoint, paylo
 // a copy, also of a unicast frame, so another rack's copy is not passed on.
 func (f *Forwarder) forwardFromThirdParty(now fabric.Instant, vtep *paths.Remote, p *packet.Packet) {
 	tenant := f.tenants.Find(p.VNI)
+	if tenant != nil {
+		f.tenants.LookUpFloodedRacks(tenant)
+	}
 	source := tenant.FindFloodedRack(vtep)
 	if source != nil {
 		f.onThirdPartyFrame(now, tenant, p.Frame)

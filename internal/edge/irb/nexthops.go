@@ -153,12 +153,12 @@ func (r *Router) importSegment(now fabric.Instant, vni fabric.VNI) *tenants.Segm
 	return r.Tenants.Join(now, vni)
 }
 
-func (r *Router) isIPResolved(_ fabric.Instant, tenant *tenants.Segment, _ fabric.IP) bool {
-	return tenant.IsComplete()
+func (r *Router) isIPResolved(now fabric.Instant, tenant *tenants.Segment, ip fabric.IP) bool {
+	return r.Tenants.LookUpIP(now, tenant, ip)
 }
 
-func (r *Router) isMACResolved(_ fabric.Instant, tenant *tenants.Segment, _ fabric.MAC) bool {
-	return tenant.IsComplete()
+func (r *Router) isMACResolved(now fabric.Instant, tenant *tenants.Segment, mac fabric.MAC) bool {
+	return r.Tenants.LookUpAddress(now, tenant, mac)
 }
 
 // getCandidate returns the next hop of a declaration or an external route, which may be hopNone.

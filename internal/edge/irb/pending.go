@@ -113,7 +113,7 @@ func (r *Router) advancePending(now fabric.Instant) fabric.Instant {
 
 func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 	queue, tenant, hasIP := &r.pending, r.Tenants.Join(now, current.key.VNI), current.key.IP != fabric.IP{}
-	isResolved, isFound := tenant.IsComplete(), false
+	isResolved, isFound := tenant.IsComplete() || tenant.IsPartial(), false
 	if hasIP {
 		isResolved = r.isIPResolved(now, tenant, current.key.IP)
 	}

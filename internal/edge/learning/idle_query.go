@@ -19,7 +19,7 @@ func (learner *Learner) sendIdleQuery(now fabric.Instant, t *task, request packe
 func (learner *Learner) sendNotice(now fabric.Instant, t *task, record *fabric.Address) {
 	notice := packet.IdleQuery{Key: t.Key}
 	switch location := record.Location(); {
-	case !t.segment.IsComplete():
+	case !t.segment.IsResolved(t.MAC):
 	case location == t.rack:
 		notice.Location = packet.LocationHere
 	case location == fabric.NoRack:

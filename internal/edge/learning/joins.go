@@ -10,7 +10,9 @@ import (
 	"bilvane.example/evpn/internal/edge/tenants"
 )
 
+// addJoinTask makes added wait for the record of its address.
 func (learner *Learner) addJoinTask(added *task) {
+	learner.tenants.RequireAddress(added.segment, added.MAC)
 	tasks := learner.joinTasks[added.VNI]
 	if len(tasks) > 2*int(added.segment.TaskCount) {
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return !learner.isCurrent(t) })
@@ -50,13 +52,17 @@ func (learner *Learner) resumeJoinDeletions(now fabric.Instant, vni fabric.VNI) 
 	}
 }
 
-// ResumeJoinTasks follows the arrival of the table of tenant.
+// ResumeJoinTasks follows the arrival of the table of tenant, or of some of its keys.
 func (learner *Learner) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segment) {
 	learner.neighborCache.hasBindings = learner.neighborCache.hasBindings || tenant.Bindings != nil
 	tasks := learner.joinTasks[tenant.VNI()]
 	learner.forgetJoinTasks(tenant.VNI())
 	for _, t := range tasks {
-		learner.resumeJoinTask(now, t)
+		if tenant.IsResolved(t.MAC) {
+			learner.resumeJoinTask(now, t)
+		} else if learner.isCurrent(t) {
+			learner.addJoinTask(t)
+		}
 	}
 	learner.resumeJoinDeletions(now, tenant.VNI())
 }

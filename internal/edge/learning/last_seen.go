@@ -79,7 +79,7 @@ const newLocationEpochMargin = 100 * time.Millisecond
 // getClaimTime dates the first claim of an emulated VM by its arrival. A claim that an outage has delayed would otherwise
 // look like the reclaim of a duplicate. As for a managed VM, it takes the frame's date if a watermark could make the route old.
 func (learner *Learner) getClaimTime(t *task, seen *lastSeen, record *fabric.Address) fabric.Timestamp {
-	arrival, isAbsent := seen.getArrival(), record.Rack == fabric.NoRack && t.segment.IsComplete()
+	arrival, isAbsent := seen.getArrival(), record.Rack == fabric.NoRack && t.segment.IsResolved(t.MAC)
 	if !seen.isNewLocationEpoch || isAbsent || arrival <= fabric.Timestamp(record.Sequence) || learner.feeds.MayLackOldRecords() {
 		return seen.seenAt
 	}

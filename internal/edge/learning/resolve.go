@@ -13,7 +13,7 @@ import (
 // announceOwner corrects the neighbor caches in this switch's racks, which may hold an answer that it
 // gave before the record arrived (RFC 9161 section 3.2).
 func (neighborCache *NeighborCache) announceOwner(tenant *tenants.Segment, binding *fabric.Binding, ownerRack fabric.RackID) {
-	if !neighborCache.HasTable || !tenant.IsComplete() || !tenant.HasLocalAddress() {
+	if !neighborCache.HasTable || !tenant.IsComplete() && !tenant.IsPartial() || !tenant.HasLocalAddress() {
 		return
 	}
 	neighborCache.frame = packet.AppendBindingAnnouncement(neighborCache.frame[:0], binding)
@@ -36,6 +36,9 @@ func (neighborCache *NeighborCache) AnswerRequest(now fabric.Instant, l *links.L
 	case isND && !nd.IsAdvertisement && !nd.HasUnknownOption && nd.LinkMAC != 0:
 		target, requester = nd.TargetIP, nd.LinkMAC
 	case arp.Operation != packet.ARPRequest || arp.SenderIP == 0 || arp.IsGratuitous():
+		return false
+	}
+	if !tenant.IsIPResolved(target) {
 		return false
 	}
 	binding, location := tenant.ResolveIP(target)

@@ -15,6 +15,13 @@ func IsAddressResolution(frame []byte) bool {
 	return packet.GetEtherType(frame) != packet.EtherTypeIPv4 && (packet.HasARPType(frame) || packet.DecodeIPClaim(frame).Kind != packet.NoClaim)
 }
 
+// DependsOnIPOwner reports whether the handling of p, for which IsAddressResolution holds, depends on who has its IPs.
+// The announcement of a declared IP takes it from any owner, and a probe has followed a frame that did depend on that.
+func DependsOnIPOwner(p *packet.Packet) bool {
+	claim := newFrameClaim(p, packet.DecodeIPClaim(p.Frame))
+	return !packet.IsProbeReply(p.Frame) && (claim.rank != fabric.RankDeclared || claim.basis != basisAnnouncement)
+}
+
 // Finding is the result of SnoopFrame.
 type Finding uint8
 

@@ -18,7 +18,7 @@ func (learner *Learner) advertiseStaticSegments(now fabric.Instant) {
 		for _, span := range l.StaticSegments {
 			for vni := span.First; vni <= span.Last && l.IsWorking(); vni++ {
 				tenant, key := learner.tenants.Join(now, vni), fabric.Key{VNI: vni, MAC: packet.GetRackMAC(l.Rack)}
-				if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && tenant.IsComplete() && learner.tasks[localKey{key, l.Rack}] == nil {
+				if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && learner.tenants.LookUpAddress(now, tenant, key.MAC) && learner.tasks[localKey{key, l.Rack}] == nil {
 					learner.advertise(now, l, tenant, &fabric.Address{Key: key, Rack: l.Rack, Sequence: max(record.Sequence+1, fabric.Sequence(learner.Clock.Read(now)))}, false, 0)
 				}
 			}

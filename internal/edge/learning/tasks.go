@@ -134,7 +134,8 @@ func (learner *Learner) startTask(l *links.Link, tenant *tenants.Segment, key fa
 	t := &task{localKey: local, link: l, segment: tenant, purpose: purpose, ip: ip, nonce: learner.takeNonce()}
 	learner.tasks[local] = t
 	learner.peakCount = max(learner.peakCount, len(learner.tasks))
-	if tenant.TaskCount++; tenant.GetState() == node.SegmentJoining {
+	tenant.TaskCount++
+	if !tenant.IsResolved(key.MAC) {
 		learner.addJoinTask(t)
 	}
 	*learner.getFilterSlot(key)++

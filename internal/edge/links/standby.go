@@ -52,5 +52,5 @@ func (s *Set) getDiagnostic() bfd.Diagnostic {
 // isStandby does not include the loss of the reflectors, which other switches learn as unreachability.
 // Otherwise a restart of all reflectors would change every attachment of the fabric twice.
 func (s *Set) isStandby() bool {
-	return s.topology.GetReach().IsMinority() || s.isDrained || !s.HasTable
+	return s.topology.GetReach().IsMinority() || s.isDrained || !s.HasFilledTable
 }

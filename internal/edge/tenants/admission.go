@@ -39,7 +39,9 @@ func (s *Set) ReportFrameRefusal(l *links.Link, p *packet.Packet) {
 func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, query *packet.Announcement) {
 	key, record := query.Key, fabric.Address{}
 	if s.links.AdmitSegment(now, l, key.VNI) {
-		record, _ = s.Join(now, key.VNI).Get(key.MAC)
+		tenant := s.Join(now, key.VNI)
+		s.LookUpAddress(now, tenant, key.MAC)
+		record, _ = tenant.Get(key.MAC)
 	}
 	ack := packet.Ack{Key: key, Refusal: s.getRefusal(l, key)}
 	if ack.Refusal == packet.NotRefused && query.Sequence != 0 {

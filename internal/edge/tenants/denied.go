@@ -47,7 +47,7 @@ func (s *Set) AdmitAnnouncement(now fabric.Instant, l *links.Link, announcement 
 		if tenant == nil {
 			tenant = s.Join(now, vni)
 		}
-		if !tenant.IsComplete() {
+		if !s.LookUpAddress(now, tenant, announcement.MAC) {
 			// The rack repeats the deletion.
 			return false
 		}

@@ -21,7 +21,7 @@ func (s *Set) countExpired() (total int) {
 		return 0
 	}
 	for tenant := range s.All() {
-		if tenant.expired.version != version && tenant.IsComplete() {
+		if tenant.expired.version != version && (tenant.IsComplete() || tenant.IsPartial()) {
 			tenant.expired = expiredCount{version: version}
 			tenant.VisitLive(func(_ fabric.MAC, rack fabric.RackID) {
 				if expired.Contains(rack) {

@@ -64,7 +64,7 @@ func DrawFaults(seed uint64, base scenario.Scenario, size Size) (*scenario.Scena
 }
 
 func newGenerator(drawn *scenario.Scenario, size Size) *generator {
-	return &generator{Rand: rand.New(rand.NewPCG(drawn.Seed, chaosStream)), topology: &drawn.Topology, duration: size.Duration, bias: biases[size.Focus]}
+	return &generator{Rand: rand.New(rand.NewPCG(drawn.Seed, chaosStream)), topology: &drawn.Topology, duration: size.Duration, bias: size.Focus.getBias(drawn.Seed)}
 }
 
 func (source *generator) completeScenario(drawn *scenario.Scenario) (*scenario.Scenario, error) {

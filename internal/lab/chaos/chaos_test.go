@@ -140,7 +140,7 @@ func TestDenseAndLargeFocusesCoverTheirRanges(t *testing.T) {
 
 func TestUnknownFocusIsRejected(t *testing.T) {
 	var focus Focus
-	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging dense extreme large loss paths recovery regions saturation split timers]") {
+	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging dense extreme fills large loss on_demand paths recovery regions saturation split timers]") {
 		t.Errorf("got error %v, expected one that lists the names", err)
 	}
 }

@@ -38,6 +38,9 @@ const (
 	FocusTimers Focus = "timers"
 	// FocusRegions groups small sites into distant regions, and cuts one region off in half of the scenarios.
 	FocusRegions Focus = "regions"
+	// FocusFills and FocusOnDemand make tables of a few addresses partial, under the faults of several other distributions.
+	FocusFills    Focus = "fills"
+	FocusOnDemand Focus = "on_demand"
 )
 
 // bias is how a Focus changes the general distribution.
@@ -73,6 +76,8 @@ var biases = map[Focus]bias{
 	FocusLoss:       {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawLossFaults},
 	FocusSplit:      {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawSplitFaults},
 	FocusPaths:      {actions: pathActions, adjustScenario: (*generator).adjustForPaths, drawLongFaults: (*generator).drawPathFaults},
+	FocusFills:      {},
+	FocusOnDemand:   {},
 	FocusDense:      {actions: actions, extraListCount: 2},
 	FocusLarge:      {actions: actions, adjustScenario: (*generator).adjustForSize},
 	FocusTimers:     {actions: actions, adjustScenario: (*generator).adjustForTimers},

@@ -20,11 +20,13 @@ func (c *routerCheck) checkFinalEntries() {
 		return
 	}
 	expected := c.vm.getRackAt(c.run.SettledAt)
-	for _, current := range c.entries[findEntry(c.entries, c.run.SettledAt):] {
+	for index := findEntry(c.entries, c.run.SettledAt); index < len(c.entries); index++ {
+		current := c.entries[index]
 		at := max(current.start, c.run.SettledAt)
 		switch {
 		case current.rack == expected:
-		case current.period == nil && !c.router.hasRack(expected):
+		case current.period == nil && !c.router.hasRack(expected), current.cause == causeReduction:
+		case current.isUnresolved() && (!c.router.hasRack(expected) || c.table.getEntryEnd(c.entries, index) <= at):
 		case expected == fabric.NoRack && c.isAging(current.rack, at):
 			c.exempted[exemptionAging]++
 		case expected == fabric.NoRack && c.oracle.HasScaledTimers && c.canOnlyAge(current.rack, at):
@@ -76,6 +78,7 @@ func (c *routerCheck) checkCheckpoints() {
 			}
 		}
 	}
+	c.expectInitialPartialTables(expected)
 	nextHops := c.allNextHops
 	if c.router.isReflector {
 		nextHops = history.Digest{}

@@ -28,7 +28,7 @@ func (c *routerCheck) checkIsolatedLeave(s *segment, period *importPeriod) {
 func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 	index, isKnown := c.findVM(record.Key)
 	sent := c.findPacket(record.Packet)
-	if !isKnown || sent < 0 {
+	if _, isIsolated := c.router.findIsolation(record.Time); !isKnown || sent < 0 || !isIsolated && node.DropReason(record.Flag) == node.DropUnknownAddress {
 		return
 	}
 	c.vmIndex, c.vm = index, &c.vms[index]

@@ -133,7 +133,7 @@ func (c *checker) listRouterLines(subject finding) []timelineSource {
 			case record.Kind == history.KindServing && record.Time >= c.run.LoadStart:
 				states.addLine(record.Time, "%s serving: %t", name, record.Flag != 0)
 			case record.Kind == history.KindSegment && record.Key.VNI == key.VNI:
-				states.addLine(record.Time, "%s tenant segment %s", name, [...]string{"left", "joining", "complete"}[min(record.Flag, uint8(node.SegmentComplete))])
+				states.addLine(record.Time, "%s tenant segment %s", name, [...]string{"left", "joining", "complete", "filling", "on demand"}[min(record.Flag, uint8(node.SegmentOnDemand))])
 			case record.Kind == history.KindAddress && record.Key == key:
 				changes.addLine(record.Time, "%s table: %s", name, formatRack(record.Rack))
 			case record.Kind == history.KindNextHop && slices.Contains(subject.links, c.findLink(record.Rack, record.Node)):

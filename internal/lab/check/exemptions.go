@@ -41,6 +41,8 @@ const (
 	exemptBroadcastGap          = "broadcast_gap_without_path"
 	exemptCatchingUp            = "restarted_node_catching_up"
 	exemptSegmentUnknown        = "broadcast_of_unknown_tenant_segment"
+	exemptLookupUnanswered      = "packet_dropped_during_lookup"
+	exemptLookupGap             = "unicast_gap_without_reflector_on_demand"
 	exemptTimeoutAfterMove      = "address_timed_out_in_former_rack"
 	exemptTimedOut              = "address_not_acknowledged_since_timeout"
 	exemptResyncUnfinished      = "resync_unfinished"

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/lab/history"
 )
 
@@ -92,7 +93,7 @@ func (c *checker) isPacketRecordNeeded(r *router, record *history.Record) bool {
 		return target != nil && slices.ContainsFunc(target.failures, func(f *failure) bool { return f.getOverdueInterval().contains(record.Time) })
 	case history.KindDrop:
 		_, isIsolated := r.findIsolation(record.Time)
-		return isIsolated
+		return isIsolated || node.DropReason(record.Flag) == node.DropUnknownAddress
 	}
 	return true
 }

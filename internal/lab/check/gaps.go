@@ -109,9 +109,17 @@ func (c *checker) hasPathThroughout(route path, span interval) bool {
 // checkLongGap counts a gap above the deadline as a violation, as an exempted sample, or as neither.
 func (w *worker) checkLongGap(current gap, route path, rule gapRule) (isLate, isExempt bool) {
 	route.choices = w.listChoices(current.flow, current.interval)
-	if at := w.findOverdueGap(w.due, current.interval, route, rule, true); at != fabric.Never {
-		w.addViolation(rule.violation, w.newGapFinding(current, at), "%s, although a path works", w.formatGap(current))
-		return true, false
+	spans := w.listAnswerableSpans(current, route.choices)
+	for _, span := range spans {
+		if at := w.findOverdueGap(w.due, span, route, rule, true); at < span.end {
+			w.addViolation(rule.violation, w.newGapFinding(current, at), "%s, although a path works", w.formatGap(current))
+			return true, false
+		}
+	}
+	if len(spans) > 1 && w.findOverdueGap(w.due, current.interval, route, rule, true) != fabric.Never {
+		// The gap is still a sample of outage_ms.
+		w.exempted[exemptLookupGap]++
+		return false, false
 	}
 	reason := w.explainDelay(current.interval, func(networks *view, hasLAGLimits bool) bool {
 		return w.findOverdueGap(networks, current.interval, route, rule, hasLAGLimits) != fabric.Never

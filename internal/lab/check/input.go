@@ -33,8 +33,10 @@ type Oracle struct {
 	MoveFlows    map[uint32]bool
 	RestartFlows map[uint32]fabric.RouterID
 	// HasScaledTimers means that the nodes ran with arbitrary internal timers and bounds during the load.
-	HasScaledTimers    bool
-	IsImportAll        bool
+	HasScaledTimers bool
+	IsImportAll     bool
+	// OnDemandThreshold is the size above which a tenant segment is imported on demand, or zero.
+	OnDemandThreshold  int
 	AddressTimeout     time.Duration
 	TombstoneRetention time.Duration
 	RecoveryTimeout    time.Duration

@@ -15,7 +15,7 @@ func (c *routerCheck) checkJoin(s *segment, period *importPeriod) {
 		c.addViolation(report.LateMoves, c.newFinding(at), "has not completed tenant segment %d, which it needs since %s s", s.vni, c.formatTime(start))
 		return
 	}
-	c.countDelay(report.LateMoves, interval{period.start, min(period.completeAt, period.end)}, func(networks *view, _ bool) bool {
+	c.countDelay(report.LateMoves, interval{period.start, min(period.completeAt, period.partialAt, period.end)}, func(networks *view, _ bool) bool {
 		_, at := c.findLateJoin(networks, s, period)
 		return at != fabric.Never
 	})
@@ -39,7 +39,7 @@ func (c *routerCheck) findLateJoin(networks *view, s *segment, period *importPer
 // findIncompleteJoin returns the first instant at which a join that is needed since start is overdue, or
 // Never. The deadline of a move into origin applies only while the switch is reachable from there.
 func (c *routerCheck) findIncompleteJoin(networks *view, period *importPeriod, start fabric.Instant, origin *rack) fabric.Instant {
-	return networks.move.findFirst(interval{start.Add(moveDeadline), min(period.completeAt, period.end, c.table.end)}, func(state *network, _ fabric.Instant) bool {
+	return networks.move.findFirst(interval{start.Add(moveDeadline), min(period.completeAt, period.partialAt, period.end, c.table.end)}, func(state *network, _ fabric.Instant) bool {
 		return state.hasSession(c.router) && !state.hasFlags(c.router, flagUnsynchronized) && (origin == nil || state.isReachable(c.router, origin))
 	})
 }

@@ -84,6 +84,7 @@ type segment struct {
 	// broadcasts holds packet indexes in order of time.
 	broadcasts     []int32
 	broadcastFlows []*flow
+	residents      rackResidents
 }
 
 // vmSummary is all that a table change needs of a vm. It is small because a history has 200 million such changes.

@@ -39,9 +39,10 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 		if wrong.start >= nextDeadline && wrong.start > convergedAt {
 			break
 		}
-		// The switch is concerned while it imports the tenant segment or its rack hosts the VM.
+		// The switch is concerned while it imports the tenant segment or its rack hosts the VM. A partial table imports only
+		// its resolved keys, and during a fill the moves that follow its subscription.
 		concernedAt := move.start
-		if current.period == nil {
+		if current.period == nil || current.isUnresolved() && !current.period.isFillingAt(move.start) {
 			if !isOwnRack || wrong.start >= locationEpochEnd {
 				continue
 			}

@@ -29,6 +29,7 @@ func NewOracle(schedule *plan.Plan) *Oracle {
 		IsImportAll: settings.Import == "all", AddressTimeout: settings.AddressTimeout, SiteRTT: settings.SiteRTT, RegionRTT: settings.RegionRTT,
 		TombstoneRetention: settings.TombstoneRetention, RecoveryTimeout: settings.RecoveryTimeout, HasScaledTimers: len(layout.Scenario.Timers) > 0,
 	}
+	oracle.OnDemandThreshold = layout.GetOnDemandThreshold()
 	for _, rack := range layout.Racks {
 		oracle.Racks = append(oracle.Racks, Rack{rack.ID, getRouterIDs(rack.Switches)})
 	}

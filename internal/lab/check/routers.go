@@ -64,6 +64,7 @@ func (w *worker) checkRouter(r *router) {
 			c.addViolation(report.Loops, c.newFinding(record.Time), "received %s a second time on one path", formatPacket(record.Packet, record.Key, record.SourceRack))
 		case history.KindDrop:
 			c.checkIsolatedDrop(record)
+			c.checkUnresolvedDrop(record)
 		default:
 			c.checkUnicast(record)
 		}
@@ -86,6 +87,7 @@ func (c *routerCheck) checkSegment(s *segment) {
 		for _, period := range c.table.imports[s.index] {
 			c.checkJoin(s, period)
 			c.checkIsolatedLeave(s, period)
+			c.checkFill(s, period)
 		}
 	}
 }
@@ -96,6 +98,8 @@ func (c *routerCheck) listAffectedVMs(s *segment) []int32 {
 	switch {
 	case len(periods) == 0:
 		return s.mobileVMs
+	case !slices.ContainsFunc(periods, func(period *importPeriod) bool { return !period.isOnDemand }):
+		return c.listResolvedVMs(s)
 	case !periods[0].isInitial || c.table.findOpenPeriod(s) != periods[0]:
 		return s.vms
 	}

@@ -26,7 +26,12 @@ type table struct {
 // importPeriod is an interval in which one process imports a tenant segment.
 type importPeriod struct {
 	interval
-	completeAt  fabric.Instant
+	completeAt fabric.Instant
+	// partialAt is when the switch began to forward by the resolved keys, or Never. With isOnDemand no fill follows.
+	partialAt  fabric.Instant
+	isOnDemand bool
+	// isReduced means that the switch ended the period by a reduction to resolved keys, which begins the next.
+	isReduced   bool
 	incarnation int32
 	// isInitial means that the period starts with the addresses of the initial checkpoint.
 	isInitial bool
@@ -74,7 +79,9 @@ type entryCause uint8
 const (
 	causeJoin entryCause = iota
 	causeChange
+	// causeComplete is the end of a join or fill, or the first answer to a lookup if that is "absent".
 	causeComplete
+	causeReduction
 	causeLeave
 	causeKill
 )
@@ -86,6 +93,11 @@ type entry struct {
 	period *importPeriod
 	rack   fabric.RackID
 	cause  entryCause
+}
+
+// isUnresolved reports whether the entry is of a partial table that has had no answer for the address.
+func (current entry) isUnresolved() bool {
+	return current.cause == causeJoin && current.period != nil && current.period.partialAt != fabric.Never
 }
 
 // appendEntries appends the history of one address to entries. The first starts at 0.
@@ -110,15 +122,22 @@ func (t *table) appendEntries(entries []entry, index int32, v *vm) []entry {
 			if !isComplete && next.at > period.completeAt {
 				entries, isComplete = append(entries, entry{period.completeAt, period, current.rack, causeComplete}), true
 			}
-			current = entry{next.at, period, next.rack, causeChange}
+			cause := causeChange
+			if current.isUnresolved() && next.rack == fabric.NoRack && next.at < period.completeAt {
+				cause = causeComplete
+			}
+			current = entry{next.at, period, next.rack, cause}
 			entries = append(entries, current)
 		}
 		if !isComplete && period.completeAt < period.end && period.completeAt <= t.end {
 			entries = append(entries, entry{period.completeAt, period, current.rack, causeComplete})
 		}
-		if period.isLeft {
+		switch {
+		case period.isReduced:
+			entries = append(entries, entry{start: period.end, cause: causeReduction})
+		case period.isLeft:
 			entries = append(entries, entry{start: period.end, cause: causeLeave})
-		} else if period.end != fabric.Never {
+		case period.end != fabric.Never:
 			entries = append(entries, entry{start: period.end, cause: causeKill})
 		}
 	}

@@ -85,7 +85,9 @@ func (p *tableParser) parseRecord(record *history.Record) {
 		}
 		p.isServing = record.Flag != 0
 	case history.KindSegmentDigest:
-		if known := p.segmentsByVNI[record.Key.VNI]; p.isInitial && known != nil {
+		if known := p.segmentsByVNI[record.Key.VNI]; p.isInitial && known != nil && node.SegmentState(record.Flag).IsPartial() {
+			p.startPartialPeriod(known, 0, node.SegmentState(record.Flag))
+		} else if p.isInitial && known != nil {
 			p.openPeriod(known, 0)
 		}
 	case history.KindCheckpoint:
@@ -108,12 +110,16 @@ func (p *tableParser) parseAddress(record *history.Record) {
 		p.segment = p.segmentsByVNI[record.Key.VNI]
 	}
 	at, segment := p.getEffectiveTime(record.Time), p.segment
+	if p.isInitial {
+		// The initial checkpoint lists the addresses of a partial table.
+		at = 0
+	}
 	if record.Rack == fabric.NoRack && p.table.findOpenPeriod(segment) == nil {
 		return
 	}
 	period := p.openPeriod(segment, at)
 	if v := &p.summaries[index]; !v.isMobile {
-		if !period.hasStaticChange && !period.isInitial && record.Rack == v.initialRack && at <= period.completeAt {
+		if !period.hasStaticChange && !period.isInitial && record.Rack == v.initialRack && at <= period.completeAt && !p.isLookupAnswer(period, record.Rack) {
 			if period.loaded == nil {
 				period.loaded = make(bitSet, (len(segment.vms)+63)/64)
 			}
@@ -121,7 +127,7 @@ func (p *tableParser) parseAddress(record *history.Record) {
 			period.loadedAt, period.loadLoggedAt = at, record.Time
 			return
 		}
-		period.hasStaticChange = true
+		period.hasStaticChange = period.hasStaticChange || record.Rack != v.initialRack || period.partialAt == fabric.Never
 	}
 	period.changes = append(period.changes, change{
 		at: at, loggedAt: record.Time, vm: index, rack: record.Rack, order: uint32(len(period.changes)), isDeferred: p.getEffectiveTime(0) != 0,
@@ -133,7 +139,9 @@ func (p *tableParser) parseSegment(record *history.Record) {
 	if segment == nil {
 		return
 	}
-	if state := node.SegmentState(record.Flag); state != node.SegmentLeft {
+	if state := node.SegmentState(record.Flag); state.IsPartial() {
+		p.startPartialPeriod(segment, at, state)
+	} else if state != node.SegmentLeft {
 		if period := p.openPeriod(segment, at); state == node.SegmentComplete {
 			period.completeAt = min(period.completeAt, at)
 		}
@@ -146,7 +154,7 @@ func (p *tableParser) parseSegment(record *history.Record) {
 func (p *tableParser) openPeriod(s *segment, at fabric.Instant) *importPeriod {
 	period := p.table.findOpenPeriod(s)
 	if period == nil {
-		period = &importPeriod{interval: interval{at, fabric.Never}, completeAt: fabric.Never, incarnation: p.incarnation}
+		period = &importPeriod{interval: interval{at, fabric.Never}, completeAt: fabric.Never, partialAt: fabric.Never, incarnation: p.incarnation}
 		if at == 0 {
 			period.completeAt, period.isInitial = 0, true
 		}

@@ -81,7 +81,10 @@ func (m *member) WrapMachine(machine node.Machine, inputs daemon.LocalInputs) no
 const checkpointSegmentCount = 1 << 14
 
 func (m *member) ServeTables(tables node.TableReader) {
-	admin.Handle(m.self.Admin, control.WriteCheckpoint, func(context.Context, api.Empty) (_ api.Empty, err error) {
+	admin.Handle(m.self.Admin, control.WriteCheckpoint, func(ctx context.Context, _ api.Empty) (_ api.Empty, err error) {
+		if err = m.awaitFills(ctx, tables); err != nil {
+			return api.Empty{}, err
+		}
 		var nextVNI fabric.VNI
 		writePart := func(now fabric.Instant) (fabric.VNI, error) {
 			return m.recorder.WriteCheckpointPart(now, tables, nextVNI, checkpointSegmentCount), nil
@@ -92,6 +95,24 @@ func (m *member) ServeTables(tables node.TableReader) {
 			}
 		}
 	})
+}
+
+// maxFillWait covers the deadline of a fill of 9 million addresses, and ends before the runner's call does.
+const maxFillWait, fillPollInterval = 90 * time.Second, 100 * time.Millisecond
+
+// awaitFills postpones a checkpoint until the tables are whole. The checker reports a fill that is late or unfinished.
+func (m *member) awaitFills(ctx context.Context, tables node.TableReader) error {
+	hasFills := func(fabric.Instant) (isFilling bool, _ error) {
+		tables.VisitSegments(func(_ fabric.VNI, state node.SegmentState) { isFilling = isFilling || state == node.SegmentFilling })
+		return isFilling, nil
+	}
+	for deadline := time.Now().Add(maxFillWait); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(fillPollInterval) {
+		isFilling, err := daemon.CallOnLoop(m.self, hasFills)
+		if err != nil || !isFilling {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func (m *member) ServeSnapshots(writeSnapshot func(directory string) error) {

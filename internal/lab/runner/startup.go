@@ -71,7 +71,7 @@ func (instance *lab) converge(ctx context.Context) error {
 		return err
 	}
 	hasAddresses := func(id topology.NodeID, status *api.Status) bool {
-		return status.AddressCount == instance.members[id].addressCount
+		return status.AddressCount-status.CachedAddressCount == instance.members[id].addressCount
 	}
 	isComplete := func(id topology.NodeID, status *api.Status) bool {
 		return status.IsSettled && hasAddresses(id, status)

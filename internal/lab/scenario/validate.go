@@ -114,6 +114,7 @@ func (check *validator) checkTopology(size *Topology) {
 	check.require(size.RegionRTT == 0 || size.Regions > 1, "topology.region_rtt", "needs topology.regions of at least 2")
 	requireRange(check, "topology.address_timeout", size.AddressTimeout, 100*time.Millisecond, maxDuration)
 	requireRange(check, "topology.tombstone_retention", size.TombstoneRetention, time.Second, maxDuration)
+	requireRange(check, "topology.lookup_threshold", size.LookupThreshold, 0, config.MaxLookupThreshold)
 	requireRange(check, "topology.segment_hold_down", size.SegmentHoldDown, time.Millisecond, maxDuration)
 	requireRange(check, "topology.recovery_timeout", size.RecoveryTimeout, config.MinRecoveryTimeout, maxDuration)
 }

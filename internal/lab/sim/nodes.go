@@ -78,7 +78,7 @@ func (s *simulation) attachSwitch(id topology.NodeID, environment node.Environme
 	s.members[id].table = machine
 	s.members[id].getStatus = func(now fabric.Instant) memberStatus {
 		status := machine.GetStatus(now)
-		return memberStatus{status.IsSettled, status.AddressCount, status}
+		return memberStatus{status.IsSettled, status.AddressCount - status.CachedAddressCount, status}
 	}
 }
 

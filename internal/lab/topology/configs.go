@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"slices"
 
 	"bilvane.example/evpn/internal/config"
@@ -39,6 +40,7 @@ func (topology *Topology) BuildSwitchConfig(id NodeID) config.Switch {
 		Router:          topology.buildRouter(id),
 		Import:          settings.Import,
 		AddressTimeout:  settings.AddressTimeout,
+		LookupThreshold: cmp.Or(settings.LookupThreshold, config.DefaultLookupThreshold),
 		SegmentHoldDown: settings.SegmentHoldDown,
 		UnderlayMTU:     config.DefaultUnderlayMTU,
 		Limits: config.SwitchLimits{

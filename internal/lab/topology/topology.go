@@ -3,6 +3,7 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 
@@ -166,7 +167,9 @@ func (topology *Topology) CountAddresses() []int {
 		counts[rack.Host]++
 		// VMs are grouped by tenant segment, so lastVNI counts each segment once per switch.
 		for _, id := range rack.Switches {
-			if lastVNI[id] != vm.VNI {
+			if threshold := topology.GetOnDemandThreshold(); threshold != 0 && topology.GetSegment(vm.VNI).VMCount > threshold {
+				counts[id]++
+			} else if lastVNI[id] != vm.VNI {
 				lastVNI[id] = vm.VNI
 				counts[id] += topology.GetSegment(vm.VNI).VMCount
 			}
@@ -180,4 +183,12 @@ func (topology *Topology) CountAddresses() []int {
 		counts[index] = len(topology.VMs)
 	}
 	return counts
+}
+
+// GetOnDemandThreshold returns the size above which a switch imports a tenant segment on demand, or zero if it never does.
+func (topology *Topology) GetOnDemandThreshold() int {
+	if settings := &topology.Scenario.Topology; settings.Import == config.ImportOnDemand {
+		return cmp.Or(settings.LookupThreshold, config.DefaultLookupThreshold)
+	}
+	return 0
 }

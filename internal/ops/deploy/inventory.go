@@ -34,6 +34,7 @@ type Inventory struct {
 
 	BFDInterval        time.Duration `yaml:"bfd_interval"`
 	Import             config.Import `yaml:"import"`
+	LookupThreshold    int           `yaml:"lookup_threshold"`
 	AddressTimeout     time.Duration `yaml:"address_timeout"`
 	SegmentHoldDown    time.Duration `yaml:"segment_hold_down"`
 	TombstoneRetention time.Duration `yaml:"tombstone_retention"`

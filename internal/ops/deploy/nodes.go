@@ -122,7 +122,7 @@ func (source *Inventory) buildNodes() []memberConfig {
 		member := members[len(nodes)]
 		switches[index] = config.Switch{
 			Process: source.buildProcess(member), Router: source.buildRouter(member),
-			Import: source.Import, AddressTimeout: source.AddressTimeout, SegmentHoldDown: source.SegmentHoldDown, HasVXLAN: current.HasVXLAN,
+			Import: source.Import, LookupThreshold: source.LookupThreshold, AddressTimeout: source.AddressTimeout, SegmentHoldDown: source.SegmentHoldDown, HasVXLAN: current.HasVXLAN,
 			UnderlayMTU: source.UnderlayMTU, Limits: source.limits[member.Name].edge,
 		}
 		switches[index].ApplyDefaults()
@@ -170,7 +170,7 @@ func (source *Inventory) validateNodes(nodes []memberConfig) error {
 			_, linkKey, _ := strings.Cut(path, ".")
 			rootKey := path[:strings.IndexAny(path+".", ".[")]
 			switch {
-			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "tombstone_retention", "recovery_timeout", "underlay_mtu", "allow", "tcp_md5", "filters", "gateway"}, rootKey):
+			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "lookup_threshold", "tombstone_retention", "recovery_timeout", "underlay_mtu", "allow", "tcp_md5", "filters", "gateway"}, rootKey):
 			case path == "listen" || path == "router_id" || current.Role == api.RoleRack:
 				path = current.keyPath + "." + path
 			case scanErr == nil && strings.HasPrefix(linkKey, "segments"):

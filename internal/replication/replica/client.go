@@ -43,6 +43,9 @@ type ClientConfig struct {
 	// Racks is the set of the switch's racks, which may change.
 	Racks      *table.RackSet
 	ImportsAll bool
+	// Policy selects the imports that are partial. Partial may be nil if its threshold is zero.
+	Policy  wire.LookupPolicy
+	Partial PartialHost
 	// Seed differs between the processes of one switch.
 	Seed       uint64
 	Parameters *tuning.Parameters
@@ -73,6 +76,7 @@ type Client struct {
 	isLearning bool
 	pending    pendingTable
 	left       leftTables
+	lookups    lookups
 	collection collection
 	chunk      chunk
 }
@@ -91,6 +95,8 @@ type Import struct {
 	// lateClaimAt is the last merge of a record that was claimed before verifiedAt. The reflectors may have accepted it only then.
 	lateClaimAt fabric.Timestamp
 	staging     *staging
+	// partial is nil unless the table holds, or will hold, only the resolved keys.
+	partial *partialTable
 	// stagedIndex is the position in Client.staged, while staging is set.
 	stagedIndex int32
 	isComplete  bool
@@ -141,6 +147,7 @@ func (c *Client) Leave(imported *Import) bool {
 	}
 	imported.subscribed, imported.queued = 0, 0
 	c.left.add(imported)
+	c.endPartial(imported)
 	return true
 }
 
@@ -222,6 +229,7 @@ func (c *Client) mergeWatermark(watermark fabric.Timestamp) {
 		return
 	}
 	c.watermark = watermark
+	c.repeatLookups(^feedMask(0), true)
 	c.left.deleteFunc(func(kept *leftTable) bool { return kept.verifiedAt < watermark })
 	for _, imported := range c.staged {
 		if c.hasOldContribution(imported) {
@@ -268,8 +276,16 @@ func (c *Client) collectSegment(vni fabric.VNI, watermark fabric.Timestamp) (cos
 		return 0
 	}
 	cost = getScanCost(&imported.Segment)
-	imported.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(watermark) })
-	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool { return imported.IsBindingCollectable(record, watermark) })
+	imported.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool {
+		isCollected := record.IsCollectable(watermark)
+		if isCollected {
+			imported.keepResolved(record)
+		}
+		return isCollected
+	})
+	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool {
+		return imported.IsBindingCollectable(record, watermark) && (record.IsWithdrawn() || imported.IsResolved(record.MAC))
+	})
 	return cost
 }
 

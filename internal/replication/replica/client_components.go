@@ -81,9 +81,14 @@ func (c *Client) askForPartialAnswers(imported *Import, uncovered feedMask) {
 		if uncovered&f.bit == 0 || !f.isIntroduced || f.isSuspended || f.readiness.IsComplete {
 			continue
 		}
-		if c.askFeeds(imported, f.bit); !f.acceptsPartialAnswers {
-			f.acceptsPartialAnswers = true
-			f.transport.Send(&wire.Readiness{IsProvisional: true})
-		}
+		c.askFeeds(imported, f.bit)
+		f.acceptPartialAnswers()
+	}
+}
+
+func (f *Feed) acceptPartialAnswers() {
+	if !f.acceptsPartialAnswers {
+		f.acceptsPartialAnswers = true
+		f.transport.Send(&wire.Readiness{IsProvisional: true})
 	}
 }

@@ -13,9 +13,8 @@ import (
 // partition. So the switch knows, for each reflector, what that one may lack. Every feed carries every change,
 // which normally settles that within one batch. Anything else is an unconfirmed tenant segment, and is offered.
 
-// addPending follows the merge of record, which f has sent.
-func (f *Feed) addPending(imported *Import, record *fabric.Address) {
-	c, pendingFeeds := f.client, imported.subscribed&^f.bit
+// addPending follows the merge of record, which the feeds of pendingFeeds have not sent.
+func (c *Client) addPending(imported *Import, record *fabric.Address, pendingFeeds feedMask) {
 	if c.pending.replace(record, pendingFeeds); c.config.Racks.Contains(record.Rack) {
 		c.queueImport(imported, pendingFeeds)
 	}
@@ -98,7 +97,7 @@ func (f *Feed) queueAllImports() {
 
 // HasUrgentOutput reports whether a reflector or a join waits for Flush.
 func (f *Feed) HasUrgentOutput() bool {
-	return f.isMarkerDue() || len(f.urgentQueue) > 0 || len(f.queue) > 0 && f.pulls[f.queue[len(f.queue)-1]].next == joinRequest
+	return f.isMarkerDue() || f.isLookupUrgent || len(f.urgentQueue) > 0 || len(f.queue) > 0 && f.pulls[f.queue[len(f.queue)-1]].next == joinRequest
 }
 
 // Flush sends the requests, the copies and the answers to markers that are due.
@@ -110,6 +109,7 @@ func (f *Feed) Flush() {
 		f.transport.Send(&wire.Unsubscribe{VNIs: f.left})
 		f.left = nil
 	}
+	f.sendLookups()
 	f.sendRequests(math.MaxInt)
 	if !f.isMarkerDue() {
 		f.sendCopies(false)
@@ -179,7 +179,7 @@ func (f *Feed) SendAnswers() (cost int) {
 	_, cost = f.sendChunk(queue, &c.chunk, func(vni fabric.VNI) (source answerSource) {
 		if imported := c.host.FindImport(vni); imported == nil || !imported.isComplete {
 			source = answerSource{segment: c.left.find(vni), isPartial: true}
-		} else if source = (answerSource{segment: &imported.Table, isPartial: imported.unswept&f.bit == 0}); c.isBehind(imported) {
+		} else if source = (answerSource{segment: &imported.Table, isPartial: imported.unswept&f.bit == 0 || imported.partial != nil}); c.isBehind(imported) {
 			source.unverifiedBelow, source.origin, source.isPartial = c.watermark, imported.getOrigin(), true
 		}
 		return source

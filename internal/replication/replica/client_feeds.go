@@ -64,6 +64,7 @@ type feedSession struct {
 	joinCount int
 	// unsent holds the imports that may have something that the reflector needs.
 	unsent []*Import
+	lookupSession
 }
 
 // Remove forgets a feed without a session.
@@ -78,6 +79,9 @@ func (f *Feed) Remove() {
 		c.setConfirmed(imported, f.bit, false)
 		imported.subscribed &^= f.bit
 	}
+	for _, imported := range c.lookups.imports {
+		imported.partial.hosting.replace(f.bit, &wire.HostingRacks{Last: fabric.MaxRackID})
+	}
 }
 
 // OpenSession sends the tenant segments that the cursor applies to, and the Introduction.
@@ -91,6 +95,9 @@ func (f *Feed) OpenSession(now fabric.Instant, transport Transport) {
 	}
 	if slices.Sort(follow.VNIs); len(follow.VNIs) > 0 {
 		transport.Send(&follow)
+	}
+	if c.config.Policy.Threshold != 0 {
+		transport.Send(&c.config.Policy)
 	}
 	f.transport, f.statedWatermark = transport, c.watermark
 	transport.Send(&wire.Introduction{Incarnation: c.getIncarnation(), Uptime: now.Sub(f.addedAt), Watermark: c.watermark, Cursor: f.cursor})
@@ -109,6 +116,11 @@ func (f *Feed) CloseSession() {
 		if st.asked, st.answered, st.equal = st.asked&^f.bit, st.answered&^f.bit, st.equal&^f.bit; !imported.isComplete {
 			imported.subscribed &^= f.bit
 			f.deletePull(imported.VNI())
+		}
+	}
+	for _, imported := range c.lookups.imports {
+		if imported.isComplete && f.unansweredCount > 0 {
+			f.addRequest(imported.VNI(), repairRequest)
 		}
 	}
 	for vni, p := range f.pulls {
@@ -171,7 +183,17 @@ func (f *Feed) NeedsRoutes() bool { return f.needsRoutes }
 func (f *Feed) HasAskedForRoutes() bool { return f.hasVerifiedJoins }
 
 // IsSynchronized reports whether the reflector is complete, and every complete import has all of its records.
-func (f *Feed) IsSynchronized() bool { return f.readiness.IsComplete && f.IsReconciled() }
+func (f *Feed) IsSynchronized() bool {
+	if !f.readiness.IsComplete || len(f.pulls) > f.client.CountFills() {
+		return false
+	}
+	for vni, p := range f.pulls {
+		if imported := f.client.host.FindImport(vni); !p.isJoin() || imported == nil || !imported.IsPartial() || imported.subscribed&f.bit == 0 {
+			return false
+		}
+	}
+	return true
+}
 
 func (f *Feed) findSegment(vni fabric.VNI) *Table {
 	if imported := f.client.host.FindImport(vni); imported != nil {
@@ -200,7 +222,7 @@ func (f *Feed) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 	case *wire.Introduction:
 		return true, f.receiveIntroduction(message)
 	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.Readiness,
-		*wire.Gaps, *wire.UnverifiedRecords, *wire.Denial:
+		*wire.Gaps, *wire.UnverifiedRecords, *wire.Denial, *wire.HostingRacks, *wire.LookupComplete:
 		if !f.isIntroduced {
 			return true, ErrNotIntroduced
 		}
@@ -218,7 +240,11 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 			f.receiveChanges(now, message.Records)
 		}
 	case *wire.Bindings:
-		f.receiveBindings(now, message.Records)
+		f.receiveBindings(now, message.Records, message.IsBulk)
+	case *wire.HostingRacks:
+		f.receiveHostingRacks(now, message)
+	case *wire.LookupComplete:
+		f.completeLookups(&message.Keys)
 	case *wire.Subscribe:
 		return f.addTransfers(message.Subscriptions)
 	case *wire.Offer:
@@ -288,7 +314,7 @@ func (f *Feed) repeatJoins() {
 			f.repeatPull(imported.VNI())
 		}
 	}
-	c.isReviewDue = true
+	c.repeatLookups(f.bit, false)
 }
 
 func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
@@ -340,6 +366,9 @@ func (f *Feed) receiveOffer(now fabric.Instant, offer *wire.Offer) {
 		default:
 			f.setConfirmed(imported, offered.Digest == imported.GetRootDigest())
 			f.addOffer(&imported.Table, offered)
+			if imported.partial != nil && f.pulls[offered.VNI].isJoin() && f.client.CountFills() > 0 {
+				f.repeatKeys(imported)
+			}
 		}
 	}
 }
@@ -391,11 +420,16 @@ func (f *Feed) receiveChanges(now fabric.Instant, records []fabric.Address) {
 		if imported == nil {
 			continue
 		}
-		if imported.staging != nil {
+		if imported.partial != nil {
+			if isUnresolved := f.receivePartialChange(imported, records[index:index+1]); isUnresolved {
+				continue
+			}
+		} else if imported.staging != nil {
 			f.stageAddresses(imported.staging, records[index:index+1])
 		}
 		if imported.isComplete && f.mergeAddress(now, imported, record, false) {
-			f.addPending(imported, record)
+			c.addPending(imported, record, imported.subscribed&^f.bit)
+			c.limitImport(now, imported)
 		} else if !c.isBehind(imported) {
 			f.recordLoser(&imported.Segment, record)
 		}
@@ -408,11 +442,16 @@ func (f *Feed) receiveCopy(now fabric.Instant, records []fabric.Address) {
 		imported, count := c.findImport(now, records[0].VNI, records[0].Location()), 1
 		if imported != nil {
 			count = imported.getReceivingTable().Reserve(records)
-			if imported.staging != nil {
+			if imported.staging != nil && (!imported.IsPartial() || imported.staging.asked&f.bit != 0) {
 				f.stageAddresses(imported.staging, records[:count])
 			}
-			if imported.isComplete && f.mergeCopy(now, imported, records[:count]) {
+			merged := records[:count]
+			if imported.partial != nil {
+				merged = f.receivePartialCopy(imported, merged)
+			}
+			if imported.isComplete && f.mergeCopy(now, imported, merged) {
 				c.revokeConfirmations(imported, ^f.bit)
+				c.limitImport(now, imported)
 			}
 		}
 		records = records[count:]
@@ -474,7 +513,7 @@ func (f *Feed) prefetchRecords(records []fabric.Address) {
 	prefetcher.Flush()
 }
 
-func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding) {
+func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding, isBulk bool) {
 	c := f.client
 	for index := range records {
 		record := &records[index]
@@ -482,12 +521,16 @@ func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding) {
 		if imported == nil {
 			continue
 		}
+		isSelected := imported.partial == nil || f.selectBinding(imported, record, isBulk)
+		if !isSelected && c.config.Policy.IsOnDemand {
+			continue
+		}
 		if st := imported.staging; st != nil && f.admitBinding(&st.table, record, c.watermark) {
 			if _, isApplied := st.table.MergeBinding(record); isApplied {
 				st.recordContribution(f)
 			}
 		}
-		if imported.isComplete && f.admitBinding(&imported.Segment, record, c.watermark) && c.host.MergeBinding(now, imported, record) {
+		if isSelected && imported.isComplete && f.admitBinding(&imported.Segment, record, c.watermark) && c.host.MergeBinding(now, imported, record) {
 			if c.revokeConfirmations(imported, ^f.bit); !record.IsWithdrawn() {
 				c.recordClaim(now, imported, fabric.Timestamp(record.Sequence))
 			}

@@ -35,12 +35,19 @@ func (c *Client) startStaging(imported *Import) {
 
 // GetStaged returns what the feeds have sent of mac during a join. It may be older than the complete table's record.
 func (imported *Import) GetStaged(mac fabric.MAC) (record fabric.Address, isKnown bool) {
-	return imported.getReceivingTable().Get(mac)
+	if imported.partial == nil {
+		return imported.getReceivingTable().Get(mac)
+	}
+	if l := imported.partial.pending[lookupKey{mac: mac}]; l != nil {
+		return l.record, l.hasRecord()
+	}
+	return imported.Get(mac)
 }
 
 // discardStaged follows the loss of f. Its reflector may restart, and recover from this switch without the
 // records that only a staged table has.
 func (c *Client) discardStaged(f *Feed) {
+	c.repeatLookups(f.bit, true)
 	for _, imported := range c.staged {
 		if imported.staging.contributors&f.bit != 0 {
 			c.restartStaging(imported)
@@ -88,6 +95,15 @@ func (c *Client) Advance(now fabric.Instant) {
 			c.unasked = nil
 		}
 	}
+	if c.isReviewDue {
+		c.reviewLookups()
+	}
+	c.startFills()
+	c.reviewStaged(now)
+	c.advanceLookups(now)
+}
+
+func (c *Client) reviewStaged(now fabric.Instant) {
 	reviewed := c.changed
 	if c.isReviewDue || c.reviewAt != 0 && now >= c.reviewAt {
 		reviewed, c.isReviewDue, c.unasked, c.reviewAt = slices.Clone(c.staged), false, nil, 0
@@ -198,18 +214,26 @@ func (c *Client) askFeeds(imported *Import, mask feedMask) {
 
 func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 	st, isJoin, last := imported.staging, !imported.isComplete, c.staged[len(c.staged)-1]
-	if !isJoin {
+	isFill := imported.IsPartial() && !c.config.Policy.IsOnDemand
+	if isFill {
+		c.commitFill(now, imported, st)
+	} else if !isJoin {
 		c.finishSweep(now, imported)
 	}
 	last.stagedIndex, c.staged[imported.stagedIndex] = imported.stagedIndex, last
 	c.staged = slices.Delete(c.staged, len(c.staged)-1, len(c.staged))
 	imported.staging, imported.history, imported.isComplete, imported.isUrgent = nil, imported.join(st.history), true, false
 	if isJoin {
-		imported.Segment, imported.confirmed = st.table, st.equal
+		imported.confirmed = st.equal
 		c.joiningCount--
 		c.left.deleteFunc(func(kept *leftTable) bool { return kept.VNI() == imported.VNI() })
-		c.host.InstallTable(now, imported)
-	} else {
+		if imported.partial != nil {
+			c.commitPartialJoin(now, imported, st)
+		} else {
+			imported.Segment = st.table
+			c.host.InstallTable(now, imported)
+		}
+	} else if !isFill {
 		st.equal, imported.unswept = 0, 0
 	}
 	for _, f := range c.feeds {
@@ -220,6 +244,7 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 			c.requestRepair(f, imported.VNI())
 		}
 	}
+	c.limitImport(now, imported)
 	if c.releaseRepairs(); c.isBehind(imported) {
 		c.startStaging(imported)
 	}

@@ -78,7 +78,7 @@ func (f *Feed) answerInquiry(now fabric.Instant, message *wire.UnverifiedRecords
 		imported := c.host.FindImport(record.getKey().VNI)
 		address, isAddress := record.(*unverifiedAddress)
 		isLocal := isAddress && c.config.Racks.Contains(address.Rack)
-		isWithdrawn := imported != nil && imported.provesWithdrawal(&imported.Segment, record, message.Held)
+		isWithdrawn := imported != nil && imported.deniesRecord(record, message.Held)
 		hasLeft := !isWithdrawn && isLocal && c.hasRackDenied(imported, address, message.Origin)
 		if isWithdrawn {
 			record.appendTo(&denial.Records)
@@ -88,6 +88,7 @@ func (f *Feed) answerInquiry(now fabric.Instant, message *wire.UnverifiedRecords
 		switch {
 		case message.IsMerged && (isWithdrawn || hasLeft) && imported != nil && imported.isComplete && record.compareWith(&imported.Segment) == relationAbsent:
 			// The record follows in the stream, ahead of the reflector's tombstone.
+			c.repairPartialImport(imported)
 			record.withdrawFromImport(now, c, imported)
 			c.revokeConfirmations(imported, ^feedMask(0))
 		case !message.IsMerged && isLocal && !isWithdrawn:
@@ -142,6 +143,11 @@ func (c *Client) finishSweep(now fabric.Instant, imported *Import) {
 	for _, record := range staged.Bindings.List() {
 		c.host.MergeBinding(now, imported, &record)
 	}
+	c.replaceHiddenAddresses(now, imported)
+}
+
+func (c *Client) replaceHiddenAddresses(now fabric.Instant, imported *Import) {
+	staged := &imported.staging.table
 	c.replaceAddresses(now, imported, listAddresses(&imported.Segment, func(record *fabric.Address) bool {
 		current, _ := staged.Get(record.MAC)
 		return record.IsCollectable(c.watermark) && current.Location() != fabric.NoRack && record.Supersedes(&current)
@@ -153,6 +159,7 @@ func (c *Client) replaceAddresses(now fabric.Instant, imported *Import, records 
 	isRemoved := make(map[fabric.MAC]bool, len(records))
 	for index := range records {
 		isRemoved[records[index].MAC] = true
+		imported.keepResolved(&records[index])
 	}
 	imported.DeleteFunc(func(record *fabric.Address, _ bool) bool { return isRemoved[record.MAC] })
 	for index := range records {

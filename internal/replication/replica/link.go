@@ -91,6 +91,8 @@ type linkOwner interface {
 	resolveOffer(s *Table, isEqual bool)
 	// hasHeld reports whether s is known to have had this root digest before.
 	hasHeld(s *Table, digest uint64) bool
+	// qualifyRequest sends what must precede a request of kind for vni.
+	qualifyRequest(vni fabric.VNI, kind requestKind) requestScope
 }
 
 // introduce reports whether the peer has lost its table since the last session.

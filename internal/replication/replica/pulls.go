@@ -23,7 +23,18 @@ type pull struct {
 	cost int
 	// isLoad means that the answer will be most of the table.
 	isLoad bool
+	// scope is that of the outstanding request.
+	scope requestScope
 }
+
+// requestScope tells whether a wire.Selection has preceded a request.
+type requestScope uint8
+
+const (
+	wholeScope requestScope = iota
+	selectedScope
+	fillScope
+)
 
 const (
 	// maxMergedCount bounds Table.merged.
@@ -41,6 +52,8 @@ const (
 	// joinRequest gets the whole tenant segment, from a complete table.
 	joinRequest
 )
+
+func (p pull) isJoin() bool { return p.next == joinRequest || p.sent == joinRequest }
 
 func (l *link) setPull(vni fabric.VNI, p pull) {
 	if l.pulls == nil {
@@ -150,7 +163,8 @@ func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
 		subscription.Digests, subscription.BindingDigests = batch.digests[start:], s.Bindings.GetDigests()
 	}
 	cost = minPullCost + len(subscription.Digests) + max(0, int(p.offer.RecordCount)-s.CountRecords())
-	l.pulls[vni] = pull{sent: max(p.next, repairRequest), generation: p.generation, sentDigest: p.offer.Digest, cost: cost, isLoad: int(p.offer.RecordCount) > 2*s.CountRecords()}
+	scope := l.owner.qualifyRequest(vni, p.next)
+	l.pulls[vni] = pull{sent: max(p.next, repairRequest), scope: scope, generation: p.generation, sentDigest: p.offer.Digest, cost: cost, isLoad: int(p.offer.RecordCount) > 2*s.CountRecords()}
 	batch.subscriptions = append(batch.subscriptions, subscription)
 	return cost
 }
@@ -190,6 +204,7 @@ func (l *link) completePull(vni fabric.VNI) requestKind {
 		return noRequest
 	}
 	answered := p.sent
+	p.scope = wholeScope
 	l.outstandingCost -= p.cost
 	l.releaseSegment(l.owner.findSegment(vni))
 	if p.next == noRequest {

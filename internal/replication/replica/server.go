@@ -53,6 +53,8 @@ type ServerCounters struct {
 	// Overflows counts the cursors that the log has passed, and Reconciliations the sessions without a valid one.
 	Overflows, Reconciliations uint64
 	BulkRecordsSent            uint64
+	// Lookups counts the keys that switches have looked up.
+	Lookups uint64
 }
 
 // Server is a reflector's replica.
@@ -92,6 +94,7 @@ type Server struct {
 	// hasWaitingJoins means that some join may need a scoped round. urgent holds the tables of the open ones.
 	hasWaitingJoins bool
 	urgent          []*Table
+	vacancies       vacancies
 	chunk           chunk
 	output          changeBatch
 	receipts        wire.Receipts
@@ -201,6 +204,7 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 		return false
 	}
 	s.sendRequests(now)
+	s.sendVacatedRacks(now)
 	s.advanceVerification(now)
 	hasWork = s.reviewUnverifiedRecords(now)
 	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue

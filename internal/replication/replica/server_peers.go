@@ -48,6 +48,7 @@ type peerSession struct {
 	subscriptions bitSet
 	stream        stream
 	relays        relays
+	partialSession
 	// readiness is the last one sent to a switch.
 	readiness wire.Readiness
 	// wasServed means that some Readiness was complete.
@@ -170,6 +171,8 @@ func (p *Peer) findSegment(vni fabric.VNI) *Table { return &p.server.getOrCreate
 
 func (p *Peer) resolveOffer(*Table, bool) {}
 
+func (p *Peer) qualifyRequest(fabric.VNI, requestKind) requestScope { return wholeScope }
+
 // hasHeld rewinds the logged changes of s. Most offers differ only by those that were in flight.
 func (p *Peer) hasHeld(s *Table, digest uint64) bool {
 	held := s.GetRootDigest()
@@ -199,7 +202,7 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 		}
 		return true, p.receiveMessage(now, message)
 	}
-	return false, nil
+	return p.handleLookupMessage(message)
 }
 
 func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
@@ -237,7 +240,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 			p.subscriptions.add(s.getOrCreate(message.Subscriptions[index].VNI).ordinal)
 		}
 		s.hasWaitingJoins = s.hasWaitingJoins || !p.isReflector && !p.readiness.IsComplete
-		return p.addTransfers(message.Subscriptions)
+		return p.addTransfers(p.queueFills(message.Subscriptions))
 	case *wire.Unsubscribe:
 		for _, vni := range message.VNIs {
 			if segment := s.segments.Get(vni); segment != nil {

@@ -367,7 +367,15 @@ func (p *Peer) HasRequests() bool { return p.countTransfers() > 0 }
 
 // SendAnswers sends about one UPDATE, and returns its cost in records.
 func (p *Peer) SendAnswers() (cost int) {
-	s, queue := p.server, p.selectRequests()
+	queue := p.selectRequests()
+	if cost = p.sendPartialAnswers(queue); cost > 0 {
+		return cost
+	}
+	return p.sendAnswerChunk(queue)
+}
+
+func (p *Peer) sendAnswerChunk(queue *[]transfer) (cost int) {
+	s := p.server
 	// The peer compares its table with the digest after each answer.
 	p.flush(false)
 	addressCount, cost := p.sendChunk(queue, &s.chunk, func(vni fabric.VNI) answerSource {

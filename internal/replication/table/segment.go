@@ -34,6 +34,7 @@ type Segment struct {
 	Bindings *Bindings
 	// tracked is nil unless TrackRacks was called.
 	tracked        *trackedRecords
+	indexes        *secondaryIndexes
 	buckets        []bucket
 	digest         uint64
 	vni            fabric.VNI
@@ -140,6 +141,9 @@ func (s *Segment) account(b *bucket, e *entry, sign int32) {
 	s.count += sign
 	if s.tracked != nil {
 		s.tracked.account(e, sign)
+	}
+	if s.indexes != nil {
+		s.indexes.account(e, sign)
 	}
 	if e.isWithdrawn() {
 		s.tombstoneCount += sign

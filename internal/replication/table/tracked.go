@@ -6,13 +6,48 @@ import (
 	"bilvane.example/evpn/api/fabric"
 )
 
-// trackedRecords indexes the records of a few racks, tombstones included.
-type trackedRecords struct {
-	racks *RackSet
+// hashList indexes count records.
+type hashList struct {
 	// hashes has every such record, in any order and among repeats and former ones. Deleting from a sorted
 	// list would make the collection of a large rack quadratic.
 	hashes []uint64
 	count  int
+}
+
+func (list *hashList) account(e *entry, sign int32) {
+	list.count += int(sign)
+	if sign > 0 {
+		list.hashes = append(list.hashes, e.getHash())
+	}
+}
+
+func (list *hashList) isOvergrown() bool { return len(list.hashes) > 2*list.count+8 }
+
+// compactHashes sorts list, and leaves only the records for which isMember holds.
+func (s *Segment) compactHashes(list *hashList, isMember func(*entry) bool) {
+	slices.Sort(list.hashes)
+	if len(list.hashes) > list.count {
+		list.hashes = slices.Clone(slices.DeleteFunc(slices.Compact(list.hashes), func(hash uint64) bool {
+			b, index, isFound := s.search(hash)
+			return !isFound || !isMember(&b.entries[index])
+		}))
+	}
+}
+
+// appendHashes requires that the table has a record for each of hashes.
+func (s *Segment) appendHashes(records []fabric.Address, hashes []uint64) []fabric.Address {
+	for _, hash := range hashes {
+		b, index, _ := s.search(hash)
+		records = append(records, fabric.Address{})
+		s.unpack(&b.entries[index], &records[len(records)-1])
+	}
+	return records
+}
+
+// trackedRecords indexes the records of a few racks, tombstones included.
+type trackedRecords struct {
+	racks *RackSet
+	hashList
 }
 
 func (t *trackedRecords) contains(e *entry) bool {
@@ -21,9 +56,7 @@ func (t *trackedRecords) contains(e *entry) bool {
 
 func (t *trackedRecords) account(e *entry, sign int32) {
 	if t.contains(e) {
-		if t.count += int(sign); sign > 0 {
-			t.hashes = append(t.hashes, e.getHash())
-		}
+		t.hashList.account(e, sign)
 	}
 }
 
@@ -37,20 +70,12 @@ func (s *Segment) TrackRacks(racks *RackSet) {
 	}
 }
 
+// limitTracked follows a replacement or deletion.
 func (s *Segment) limitTracked() {
-	if t := s.tracked; t != nil && len(t.hashes) > 2*t.count+8 {
-		s.compactTracked()
+	if t := s.tracked; t != nil && t.isOvergrown() {
+		s.compactHashes(&t.hashList, t.contains)
 	}
-}
-
-func (s *Segment) compactTracked() {
-	t := s.tracked
-	if slices.Sort(t.hashes); len(t.hashes) > t.count {
-		t.hashes = slices.Clone(slices.DeleteFunc(slices.Compact(t.hashes), func(hash uint64) bool {
-			b, index, isFound := s.search(hash)
-			return !isFound || !t.contains(&b.entries[index])
-		}))
-	}
+	s.limitRackIndex()
 }
 
 // CountTracked returns the number of records that AppendTracked appends.
@@ -58,11 +83,6 @@ func (s *Segment) CountTracked() int { return s.tracked.count }
 
 // AppendTracked is AppendAtRacks for the racks of TrackRacks, and visits no other record.
 func (s *Segment) AppendTracked(records []fabric.Address) []fabric.Address {
-	s.compactTracked()
-	for _, hash := range s.tracked.hashes {
-		b, index, _ := s.search(hash)
-		records = append(records, fabric.Address{})
-		s.unpack(&b.entries[index], &records[len(records)-1])
-	}
-	return records
+	s.compactHashes(&s.tracked.hashList, s.tracked.contains)
+	return s.appendHashes(records, s.tracked.hashes)
 }

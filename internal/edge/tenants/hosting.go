@@ -1,0 +1,77 @@
+package tenants
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// A table of more than maxScannedCount addresses has its index before the first broadcast. The scan would delay the switch's
+// echo replies, and its neighbors would steer around it.
+const maxScannedCount = 1 << 15
+
+// hostingIndex spares a broadcast the scan of its tenant segment.
+type hostingIndex struct {
+	// addressCounts holds the number of live addresses of the table in each rack that has one.
+	addressCounts table.Index[fabric.RackID, int32]
+	// racks caches ListHostingRacks for partialVersion, or is nil.
+	racks          []*paths.Rack
+	partialVersion uint32
+}
+
+// addToCount invalidates racks only if rack gains its first address or loses its last.
+func (index *hostingIndex) addToCount(rack fabric.RackID, delta int32) {
+	switch count := index.addressCounts.Get(rack); {
+	case rack == fabric.NoRack:
+	case count == nil:
+		index.addressCounts.Set(rack, new(delta))
+		index.racks = nil
+	case *count+delta == 0:
+		index.addressCounts.Delete(rack)
+		index.racks = nil
+	default:
+		*count += delta
+	}
+}
+
+func (tenant *Segment) buildHostingIndex() {
+	index := new(hostingIndex)
+	tenant.VisitLive(func(_ fabric.MAC, rack fabric.RackID) { index.addToCount(rack, 1) })
+	tenant.hosting = index
+}
+
+// updateHostingIndex follows a change of the table.
+func (tenant *Segment) updateHostingIndex(previous, current fabric.RackID) {
+	if index := tenant.hosting; index != nil {
+		index.addToCount(current, 1)
+		index.addToCount(previous, -1)
+	} else if previous == fabric.NoRack {
+		tenant.indexLargeTable()
+	}
+}
+
+func (tenant *Segment) indexLargeTable() {
+	if tenant.CountLive() > maxScannedCount {
+		tenant.buildHostingIndex()
+	}
+}
+
+// ListHostingRacks returns each rack that has a live address in tenant, in ascending order.
+func (s *Set) ListHostingRacks(tenant *Segment) []*paths.Rack {
+	if tenant.hosting == nil {
+		tenant.buildHostingIndex()
+	}
+	index := tenant.hosting
+	if version := tenant.GetHostingVersion(); index.racks == nil || version != index.partialVersion {
+		ids := tenant.AppendHostingRacks(index.addressCounts.ListKeys())
+		slices.Sort(ids)
+		ids = slices.Compact(ids)
+		index.racks, index.partialVersion = make([]*paths.Rack, len(ids)), version
+		for position, id := range ids {
+			index.racks[position] = s.paths.GetOrCreateRack(id)
+		}
+	}
+	return index.racks
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
+)
+
+// hostingRacks holds the racks in which some reflector has a live address of a partial import. The change of an
+// unresolved key shows the new rack and not the old one, so only a reflector removes a rack, and only for itself.
+type hostingRacks struct {
+	// racks is in ascending order.
+	racks []hostingRack
+	// version rises with each change of the set.
+	version uint32
+}
+
+type hostingRack struct {
+	id    fabric.RackID
+	feeds feedMask
+}
+
+func (h *hostingRacks) search(rack fabric.RackID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(h.racks, rack, func(known hostingRack, rack fabric.RackID) int { return cmp.Compare(known.id, rack) })
+}
+
+func (h *hostingRacks) add(bit feedMask, rack fabric.RackID) {
+	index, isFound := h.search(rack)
+	if !isFound {
+		h.racks = slices.Insert(h.racks, index, hostingRack{id: rack})
+		h.version++
+	}
+	h.racks[index].feeds |= bit
+}
+
+func (h *hostingRacks) remove(bit feedMask, racks []fabric.RackID) {
+	for _, rack := range racks {
+		if index, isFound := h.search(rack); isFound {
+			h.racks[index].feeds &^= bit
+		}
+	}
+	h.deleteUnlisted()
+}
+
+func (h *hostingRacks) deleteUnlisted() {
+	h.racks = slices.DeleteFunc(h.racks, func(known hostingRack) bool { return known.feeds == 0 })
+	h.version++
+}
+
+// replace makes the racks of message those of the feed of bit, within the bounds of message.
+func (h *hostingRacks) replace(bit feedMask, message *wire.HostingRacks) {
+	listed := message.Racks
+	merged := make([]hostingRack, 0, max(len(h.racks), len(listed)))
+	for _, known := range h.racks {
+		for ; len(listed) > 0 && listed[0] < known.id; listed = listed[1:] {
+			merged = append(merged, hostingRack{listed[0], bit})
+		}
+		if len(listed) > 0 && listed[0] == known.id {
+			known.feeds, listed = known.feeds|bit, listed[1:]
+		} else if known.id > message.After && known.id <= message.Last {
+			known.feeds &^= bit
+		}
+		merged = append(merged, known)
+	}
+	for _, rack := range listed {
+		merged = append(merged, hostingRack{rack, bit})
+	}
+	h.racks = merged
+	h.deleteUnlisted()
+}
+
+// GetHostingVersion returns a value that changes whenever the result of AppendHostingRacks does.
+func (imported *Import) GetHostingVersion() uint32 {
+	if imported.partial == nil {
+		return 0
+	}
+	return imported.partial.hosting.version
+}
+
+// AppendHostingRacks appends the racks that the reflectors have listed for a partial import. Those of its table may be missing.
+func (imported *Import) AppendHostingRacks(racks []fabric.RackID) []fabric.RackID {
+	if imported.IsPartial() {
+		for _, known := range imported.partial.hosting.racks {
+			racks = append(racks, known.id)
+		}
+	}
+	return racks
+}

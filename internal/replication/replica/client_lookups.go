@@ -1,0 +1,371 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
+)
+
+// A lookup is the join of one key: no record takes effect until the answers cover every reflector. Each feed is
+// asked, because the switch has ignored its earlier changes of that key.
+
+const (
+	// maxPendingLookups bounds the keys of one import that frames are waiting for.
+	maxPendingLookups = 1 << 12
+	// Beyond maxAbsentCount, an import forgets its resolved MACs without a record, or its resolved IPs beyond one per record.
+	maxAbsentCount = 1 << 14
+)
+
+// lookupKey is an IP unless that is zero, and else a MAC.
+type lookupKey struct {
+	mac fabric.MAC
+	ip  fabric.IP
+}
+
+func (key lookupKey) isIP() bool { return key.ip != fabric.IP{} }
+
+func (key lookupKey) appendTo(keys *wire.Keys) {
+	if key.isIP() {
+		keys.IPs = append(keys.IPs, key.ip)
+	} else {
+		keys.MACs = append(keys.MACs, key.mac)
+	}
+}
+
+// lookup is a key that is not resolved yet.
+type lookup struct {
+	imported *Import
+	key      lookupKey
+	// record is the latest that the feeds of contributors have sent. Those of holders have sent that very one.
+	record                fabric.Address
+	contributors, holders feedMask
+	// answered has the feeds whose answer counts for the coverage, and asked those that need no further request.
+	asked, answered feedMask
+	isQueued        bool
+}
+
+func (l *lookup) hasRecord() bool { return l.contributors != 0 }
+
+func (partial *partialTable) listPending() []*lookup {
+	return slices.SortedFunc(maps.Values(partial.pending), func(left, right *lookup) int {
+		return cmp.Or(cmp.Compare(left.key.mac, right.key.mac), bytes.Compare(left.key.ip[:], right.key.ip[:]))
+	})
+}
+
+// lookups is a Client's state of its partial imports.
+type lookups struct {
+	imports []*Import
+	// queue holds the lookups that may be ready to ask or resolve.
+	queue []*lookup
+	// isFillDue means that some import may have no staged copy.
+	isFillDue bool
+}
+
+// lookupSession is the part of a feed's session that carries lookups.
+type lookupSession struct {
+	// unsentLookups is sent at the next Flush, which with isLookupUrgent must not wait.
+	unsentLookups  []wire.Lookup
+	isLookupUrgent bool
+	// unansweredCount counts the keys that are unsent or unanswered.
+	unansweredCount int
+}
+
+func (set *lookups) enqueue(l *lookup) {
+	if !l.isQueued {
+		l.isQueued, set.queue = true, append(set.queue, l)
+	}
+}
+
+func (c *Client) startLookup(imported *Import, key lookupKey) *lookup {
+	l := imported.partial.pending[key]
+	if l == nil {
+		l = &lookup{imported: imported, key: key}
+		imported.partial.pending[key] = l
+		c.lookups.enqueue(l)
+	}
+	return l
+}
+
+// LookUpAddress starts to resolve mac in a partial import, unless it is resolved.
+func (c *Client) LookUpAddress(imported *Import, mac fabric.MAC) {
+	if imported.partial != nil && !imported.IsResolved(mac) {
+		c.startLookup(imported, lookupKey{mac: mac})
+	}
+}
+
+// LookUpIP starts to resolve ip in a partial import, unless it is resolved.
+func (c *Client) LookUpIP(imported *Import, ip fabric.IP) {
+	if partial := imported.partial; partial != nil && !partial.ips[ip] && ip.IsUnicast() {
+		partial.ips[ip] = false
+		c.startLookup(imported, lookupKey{ip: ip})
+	}
+	if binding, isBound := imported.Bindings.Get(ip); isBound {
+		c.LookUpAddress(imported, binding.MAC)
+	}
+}
+
+// HasLookupRoom reports whether a frame may start a further lookup.
+func (imported *Import) HasLookupRoom() bool {
+	return imported.IsPartial() && len(imported.partial.pending) < maxPendingLookups
+}
+
+func (f *Feed) isUsable() bool { return f.isIntroduced && !f.isSuspended }
+
+// isAnswerCounted reports whether the reflector's table, at this position of its stream, would answer a join.
+func (f *Feed) isAnswerCounted() bool {
+	return f.isUsable() && (f.readiness.IsComplete || f.readiness.IsProvisional) && f.watermark >= f.client.watermark
+}
+
+// stageUnresolved takes a record that f has sent for a partial import. It reports false if the key is resolved, and the caller merges it.
+func (f *Feed) stageUnresolved(imported *Import, record *fabric.Address, isBulk bool) (isUnresolved bool) {
+	c, partial := f.client, imported.partial
+	if !record.IsWithdrawn() {
+		partial.hosting.add(f.bit, record.Rack)
+	}
+	isLocal := c.config.Racks.Contains(record.Rack)
+	if isLocal {
+		partial.watchIP(record.IP)
+	}
+	if imported.IsResolved(record.MAC) {
+		return false
+	}
+	key := lookupKey{mac: record.MAC}
+	// A change during a fill needs no frame to take effect.
+	isSelected := isBulk || isLocal || !c.config.Policy.IsOnDemand || partial.pending[key] != nil || record.IP != 0 && partial.isKept(record.IP.ToIP())
+	if !isSelected {
+		return true
+	}
+	l := c.startLookup(imported, key)
+	if f.admitAddress(&imported.Segment, record, c.watermark) {
+		if !l.hasRecord() || record.Supersedes(&l.record) {
+			l.record, l.holders = *record, 0
+		}
+		if !l.record.Supersedes(record) {
+			l.holders |= f.bit
+		}
+		l.contributors |= f.bit
+	}
+	// A change that precedes the answer to the subscription may have waited in the log.
+	if f.isAnswerCounted() && (isBulk || imported.subscribed&f.bit != 0) {
+		l.asked, l.answered = l.asked|f.bit, l.answered|f.bit
+		c.lookups.enqueue(l)
+	}
+	return true
+}
+
+// receivePartialChange is receiveChanges for one record of a partial import. It reports false if the key is resolved.
+func (f *Feed) receivePartialChange(imported *Import, records []fabric.Address) (isUnresolved bool) {
+	isUnresolved = f.stageUnresolved(imported, &records[0], false)
+	// The loss of a contributor restarts the copy. So a fill has none but those that it needs, and a sweep has no other keys.
+	if st := imported.staging; st != nil && imported.isComplete && st.asked&f.bit != 0 && (!isUnresolved || !f.client.config.Policy.IsOnDemand) {
+		f.stageAddresses(st, records)
+	}
+	return isUnresolved
+}
+
+// receivePartialCopy returns those of records, a part of an answer, that the table must merge now. It overwrites records.
+func (f *Feed) receivePartialCopy(imported *Import, records []fabric.Address) []fabric.Address {
+	if f.pulls[imported.VNI()].scope == fillScope {
+		return nil
+	}
+	return slices.DeleteFunc(records, func(record fabric.Address) bool { return f.stageUnresolved(imported, &record, true) })
+}
+
+// selectBinding reports whether a partial import keeps record, and then looks up its owner.
+func (f *Feed) selectBinding(imported *Import, record *fabric.Binding, isBulk bool) bool {
+	c, partial := f.client, imported.partial
+	if isBulk && f.pulls[record.VNI].scope == fillScope {
+		return false
+	}
+	_, isBound := imported.Bindings.Get(record.IP)
+	isSelected := isBulk || isBound || !c.config.Policy.IsOnDemand || partial.isKept(record.IP) ||
+		imported.IsResolved(record.MAC) || partial.pending[lookupKey{mac: record.MAC}] != nil
+	if isSelected {
+		c.LookUpAddress(imported, record.MAC)
+	}
+	return isSelected
+}
+
+func (f *Feed) completeLookups(keys *wire.Keys) {
+	c, imported := f.client, f.client.host.FindImport(keys.VNI)
+	f.unansweredCount -= len(keys.MACs) + len(keys.IPs)
+	if imported == nil || imported.partial == nil {
+		return
+	}
+	complete := func(key lookupKey) {
+		l := imported.partial.pending[key]
+		switch {
+		case l == nil:
+			return
+		case f.isAnswerCounted():
+			l.answered |= f.bit
+		case f.watermark < c.watermark:
+			// admitAddress may have refused the record. The next request follows this switch's statement of the watermark.
+			l.asked &^= f.bit
+		}
+		c.lookups.enqueue(l)
+	}
+	for _, mac := range keys.MACs {
+		complete(lookupKey{mac: mac})
+	}
+	for _, ip := range keys.IPs {
+		complete(lookupKey{ip: ip})
+	}
+}
+
+// repeatLookups forgets the answers of the feeds of mask. With discardsRecords, a lookup to which one has contributed starts again.
+func (c *Client) repeatLookups(mask feedMask, discardsRecords bool) {
+	for _, imported := range c.lookups.imports {
+		for _, l := range imported.partial.pending {
+			l.asked, l.answered = l.asked&^mask, l.answered&^mask
+			if discardsRecords && l.contributors&mask != 0 {
+				*l = lookup{imported: imported, key: l.key, isQueued: l.isQueued}
+			}
+		}
+	}
+	c.isReviewDue = true
+}
+
+// repeatKeys follows an offer during a fill, whose outstanding request would delay the repair.
+func (f *Feed) repeatKeys(imported *Import) {
+	keys := imported.listKeys()
+	f.unsentLookups, f.unansweredCount = append(f.unsentLookups, wire.Lookup{Keys: keys}), f.unansweredCount+len(keys.MACs)+len(keys.IPs)
+}
+
+// advanceLookups asks for the keys that are due, and resolves those whose answers are complete.
+func (c *Client) advanceLookups(now fabric.Instant) {
+	set := &c.lookups
+	if len(set.imports) == 0 {
+		set.queue = nil
+		return
+	}
+	for _, imported := range set.imports {
+		if imported.partial.hasInherited {
+			c.dropInherited(now, imported)
+		}
+	}
+	for len(set.queue) > 0 {
+		queue, preferred := set.queue, c.rankFeeds().preferred
+		set.queue = nil
+		var resumed []*Import
+		for _, l := range queue {
+			imported := l.imported
+			l.isQueued = false
+			if !imported.IsPartial() || imported.partial.pending[l.key] != l {
+				continue
+			}
+			if !c.isCovered(l.answered) {
+				c.askForKey(l, preferred)
+				continue
+			}
+			c.resolveLookup(now, l)
+			if !slices.Contains(resumed, imported) {
+				resumed = append(resumed, imported)
+			}
+		}
+		for _, imported := range resumed {
+			c.config.Partial.ResumeLookups(now, imported)
+		}
+	}
+}
+
+// reviewLookups follows a change of the feeds.
+func (c *Client) reviewLookups() {
+	for _, imported := range c.lookups.imports {
+		for _, l := range imported.partial.listPending() {
+			c.lookups.enqueue(l)
+		}
+	}
+}
+
+// askForKey lets the other feeds' requests wait for their next flush if the answer of preferred, which may be nil, is sufficient.
+func (c *Client) askForKey(l *lookup, preferred *Feed) {
+	isSufficient := preferred != nil && preferred.rank == Active && c.isCovered(preferred.bit)
+	for _, f := range c.feeds {
+		if !f.isUsable() {
+			continue
+		}
+		f.queueLookup(l)
+		f.isLookupUrgent = f.isLookupUrgent || len(f.unsentLookups) > 0 && (f == preferred || !isSufficient)
+		if preferred != nil && c.hasBeenComplete && !f.readiness.IsComplete && c.findUncovered(preferred.bit)&f.bit != 0 {
+			f.acceptPartialAnswers()
+		}
+	}
+}
+
+func (f *Feed) queueLookup(l *lookup) {
+	if l.asked&f.bit != 0 {
+		return
+	}
+	vni := l.imported.VNI()
+	index := slices.IndexFunc(f.unsentLookups, func(request wire.Lookup) bool { return request.VNI == vni })
+	if index < 0 {
+		index, f.unsentLookups = len(f.unsentLookups), append(f.unsentLookups, wire.Lookup{Keys: wire.Keys{VNI: vni}})
+	}
+	l.key.appendTo(&f.unsentLookups[index].Keys)
+	l.asked |= f.bit
+	f.unansweredCount++
+}
+
+func (f *Feed) sendLookups() {
+	for index := range f.unsentLookups {
+		f.transport.Send(&f.unsentLookups[index])
+	}
+	f.unsentLookups, f.isLookupUrgent = nil, false
+}
+
+func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
+	imported, partial := l.imported, l.imported.partial
+	delete(partial.pending, l.key)
+	// A record that has lost is requested again, in case a tombstone only hides it.
+	l.asked &^= l.contributors &^ l.holders
+	for _, f := range c.feeds {
+		switch request, isPulling := f.pulls[imported.VNI()]; {
+		case l.asked&f.bit != 0, isPulling && request.sent == noRequest && request.next == repairRequest, !isPulling && imported.subscribed&f.bit == 0:
+			// The feed has been asked, or its next request will list the key.
+		case f.isUsable():
+			f.queueLookup(l)
+		default:
+			f.addRequest(imported.VNI(), repairRequest)
+		}
+	}
+	if l.key.isIP() {
+		if len(partial.ips) > maxAbsentCount+2*imported.CountRecords() {
+			maps.DeleteFunc(partial.ips, func(ip fabric.IP, _ bool) bool { return partial.pending[lookupKey{ip: ip}] == nil })
+			c.watchLocalIPs(imported)
+		}
+		partial.ips[l.key.ip] = true
+		return
+	}
+	if l.hasRecord() {
+		c.mergeResolved(now, l)
+	} else {
+		if len(partial.absent) >= maxAbsentCount {
+			clear(partial.absent)
+		}
+		partial.absent[l.key.mac] = 0
+	}
+	if l.record.Location() == fabric.NoRack {
+		c.config.Partial.RecordAbsence(now, fabric.Key{VNI: imported.VNI(), MAC: l.key.mac})
+	}
+}
+
+func (c *Client) mergeResolved(now fabric.Instant, l *lookup) {
+	imported, record := l.imported, l.record
+	c.host.MergeAddress(now, imported, &record, true)
+	if !record.IsWithdrawn() {
+		c.recordClaim(now, imported, record.GetClaimTime())
+	}
+	if imported.staging != nil && c.config.Policy.IsOnDemand {
+		// The sweep's request has not listed the key.
+		imported.staging.table.Merge(&record)
+	}
+	c.addPending(imported, &record, imported.subscribed&^l.holders)
+	if unsubscribed := ^(imported.subscribed | l.holders); imported.offered&unsubscribed != 0 {
+		c.revokeConfirmations(imported, unsubscribed)
+	}
+}

@@ -1,0 +1,306 @@
+package replica
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// A partial import holds only resolved keys. It is an ordinary import of that subset: each of its requests names the keys in
+// a Selection, so offers, repairs, sweeps and copies work as for a whole table. docs/protocol/lookups.md has the rules.
+
+// PartialHost is the part of a switch that uses partial tables.
+type PartialHost interface {
+	// InstallPartialTable follows the end of a join with a partial answer, or the reduction of a table to resolved keys.
+	// droppedCount is the number of live addresses that this has removed.
+	InstallPartialTable(now fabric.Instant, imported *Import, droppedCount int)
+	// RecordAbsence follows the resolution of mac without a live record.
+	RecordAbsence(now fabric.Instant, key fabric.Key)
+	// ResumeLookups follows the resolution of some keys of imported.
+	ResumeLookups(now fabric.Instant, imported *Import)
+	// InstallFill follows the replacement of the partial table resolved by a whole one that has all its records.
+	InstallFill(now fabric.Instant, imported *Import, resolved *table.Segment)
+}
+
+// partialTable is the state of a partial import. A MAC is resolved if the table has its record, or if it is in absent.
+type partialTable struct {
+	// absent holds the claim time of the record that a collection or denial has removed, or zero.
+	absent map[fabric.MAC]fabric.Timestamp
+	// ips holds the IPs whose records the table keeps. The value is true for a resolved one.
+	ips     map[fabric.IP]bool
+	pending map[lookupKey]*lookup
+	hosting hostingRacks
+	// hasInherited means that the table has been whole, and still has keys that nothing has looked up.
+	hasInherited bool
+}
+
+// IsPartial reports whether the table is in effect, and holds only the resolved keys.
+func (imported *Import) IsPartial() bool { return imported.partial != nil && imported.isComplete }
+
+// IsResolved reports whether the table has the current record of mac, if there is one.
+func (imported *Import) IsResolved(mac fabric.MAC) bool {
+	if imported.partial == nil {
+		return imported.isComplete
+	}
+	_, isKnown := imported.Get(mac)
+	_, isAbsent := imported.partial.absent[mac]
+	return isKnown || isAbsent
+}
+
+// IsIPResolved reports whether the table has the binding of ip and the addresses that own it, if there are any.
+func (imported *Import) IsIPResolved(ip fabric.IP) bool {
+	if imported.partial == nil {
+		return imported.isComplete
+	}
+	binding, isBound := imported.Bindings.Get(ip)
+	return imported.partial.ips[ip] && (!isBound || imported.IsResolved(binding.MAC))
+}
+
+// CountFills returns the number of partial imports that are to become whole.
+func (c *Client) CountFills() int {
+	if c.config.Policy.IsOnDemand {
+		return 0
+	}
+	return len(c.lookups.imports)
+}
+
+// limitImport makes an on-demand import partial that has grown past the threshold.
+func (c *Client) limitImport(now fabric.Instant, imported *Import) {
+	policy := c.config.Policy
+	if !policy.IsOnDemand || imported.partial != nil || imported.staging != nil || imported.CountRecords() <= int(policy.Threshold) {
+		return
+	}
+	c.makePartial(now, imported)
+	c.repairPartialImport(imported)
+}
+
+// repairPartialImport asks every feed for the hosting racks and the keys of imported, which has gained some without a lookup.
+func (c *Client) repairPartialImport(imported *Import) {
+	for _, f := range c.feeds {
+		if imported.IsPartial() {
+			f.addRequest(imported.VNI(), repairRequest)
+		}
+	}
+}
+
+// qualifyRequest implements linkOwner.
+func (f *Feed) qualifyRequest(vni fabric.VNI, kind requestKind) requestScope {
+	c, imported := f.client, f.client.host.FindImport(vni)
+	switch {
+	case kind == joinRequest && imported.isComplete && !c.config.Policy.IsOnDemand && c.config.Policy.Threshold != 0:
+		f.transport.Send(&wire.Selection{Keys: wire.Keys{VNI: vni}, IsFill: true})
+		return fillScope
+	case imported.IsPartial():
+		f.transport.Send(&wire.Selection{Keys: imported.listKeys()})
+		return selectedScope
+	}
+	return wholeScope
+}
+
+// listKeys returns the keys that are resolved or pending, and the IPs of the bindings.
+func (imported *Import) listKeys() wire.Keys {
+	partial := imported.partial
+	keys := wire.Keys{VNI: imported.VNI(), MACs: slices.Sorted(maps.Keys(partial.absent))}
+	for _, record := range listAddresses(&imported.Segment, func(*fabric.Address) bool { return true }) {
+		keys.MACs = append(keys.MACs, record.MAC)
+	}
+	for ip, isResolved := range partial.ips {
+		if isResolved {
+			keys.IPs = append(keys.IPs, ip)
+		}
+	}
+	for _, binding := range imported.Bindings.List() {
+		keys.IPs = append(keys.IPs, binding.IP)
+	}
+	for _, l := range partial.listPending() {
+		l.key.appendTo(&keys)
+	}
+	slices.SortFunc(keys.IPs, func(left, right fabric.IP) int { return bytes.Compare(left[:], right[:]) })
+	keys.IPs = slices.Compact(keys.IPs)
+	return keys
+}
+
+// receiveHostingRacks makes the import partial, unless its fill has overtaken the request.
+func (f *Feed) receiveHostingRacks(now fabric.Instant, message *wire.HostingRacks) {
+	c, imported := f.client, f.client.host.FindImport(message.VNI)
+	if imported == nil || c.config.Policy.Threshold == 0 || imported.partial == nil && (message.IsVacated || imported.isComplete && !c.config.Policy.IsOnDemand) {
+		if imported != nil && !message.IsVacated {
+			f.repeatPull(message.VNI)
+		}
+		return
+	}
+	if imported.partial == nil {
+		c.makePartial(now, imported)
+	}
+	if message.IsVacated {
+		imported.partial.hosting.remove(f.bit, message.Racks)
+		return
+	}
+	imported.partial.hosting.replace(f.bit, message)
+	if imported.isComplete && f.pulls[message.VNI].scope != selectedScope {
+		// The answer lacks the keys that were resolved after the request.
+		f.repeatPull(message.VNI)
+	}
+}
+
+func (c *Client) makePartial(now fabric.Instant, imported *Import) {
+	imported.partial = &partialTable{
+		absent: map[fabric.MAC]fabric.Timestamp{}, ips: map[fabric.IP]bool{}, pending: map[lookupKey]*lookup{}, hasInherited: imported.isComplete,
+	}
+	c.lookups.imports = append(c.lookups.imports, imported)
+	if !imported.isComplete {
+		imported.staging.equal = 0
+		return
+	}
+	c.watchLocalIPs(imported)
+	c.config.Partial.InstallPartialTable(now, imported, 0)
+}
+
+// watchLocalIPs keeps the records that compete for the IP of a VM in this switch's racks.
+func (c *Client) watchLocalIPs(imported *Import) {
+	for _, record := range imported.AppendAtRacks(nil, c.config.Racks) {
+		imported.partial.watchIP(record.IP)
+	}
+}
+
+func (partial *partialTable) watchIP(ip fabric.IPv4) {
+	if _, isWatched := partial.ips[ip.ToIP()]; !isWatched && ip != 0 {
+		partial.ips[ip.ToIP()] = false
+	}
+}
+
+// dropInherited reduces a table that has been whole to the records of this switch's racks. As for Leave, every reflector must have
+// the others, so that no later lookup is answered with an older one.
+func (c *Client) dropInherited(now fabric.Instant, imported *Import) {
+	isUnproven := func(f *Feed) bool {
+		_, isPulling := f.pulls[imported.VNI()]
+		return !f.isUsable() || isPulling || imported.confirmed&f.bit == 0
+	}
+	if imported.staging != nil || slices.ContainsFunc(c.feeds, isUnproven) {
+		return
+	}
+	partial, liveCount := imported.partial, imported.CountLive()
+	isDropped := func(record *fabric.Address, _ bool) bool {
+		change := c.pending.find(record.Key)
+		if !record.IsWithdrawn() {
+			// An offer may have confirmed a record that is later than the reflector's list of racks.
+			partial.hosting.add(imported.confirmed, record.Rack)
+		}
+		return !c.config.Racks.Contains(record.Rack) && (change == nil || change.pendingFeeds == 0)
+	}
+	imported.DeleteFunc(isDropped)
+	partial.hasInherited, partial.ips = false, map[fabric.IP]bool{}
+	clear(partial.absent)
+	c.watchLocalIPs(imported)
+	imported.DeleteBindingsFunc(func(binding *fabric.Binding) bool {
+		return !imported.IsResolved(binding.MAC) && !partial.isKept(binding.IP)
+	})
+	for _, binding := range imported.Bindings.List() {
+		c.LookUpAddress(imported, binding.MAC)
+	}
+	c.config.Partial.InstallPartialTable(now, imported, liveCount-imported.CountLive())
+}
+
+// isKept reports whether the table keeps the records that have ip.
+func (partial *partialTable) isKept(ip fabric.IP) bool {
+	_, isKept := partial.ips[ip]
+	return isKept
+}
+
+// endPartial follows a fill or a leave.
+func (c *Client) endPartial(imported *Import) {
+	if imported.partial != nil {
+		imported.partial = nil
+		c.lookups.imports = slices.DeleteFunc(c.lookups.imports, func(other *Import) bool { return other == imported })
+	}
+}
+
+// commitPartialJoin puts an empty table into effect. The staged addresses are pending lookups already.
+func (c *Client) commitPartialJoin(now fabric.Instant, imported *Import, st *staging) {
+	imported.Bindings = st.table.Bindings
+	c.config.Partial.InstallPartialTable(now, imported, 0)
+	for _, l := range imported.partial.listPending() {
+		c.lookups.enqueue(l)
+	}
+	c.lookups.isFillDue = true
+}
+
+// startFills waits for the switch's first table, so that no fill delays the other joins of its start.
+func (c *Client) startFills() {
+	if !c.lookups.isFillDue || !c.hasBeenComplete || c.config.Policy.IsOnDemand {
+		return
+	}
+	c.lookups.isFillDue = false
+	for _, imported := range c.lookups.imports {
+		if imported.staging == nil {
+			c.startStaging(imported)
+		}
+	}
+}
+
+// commitFill replaces the partial table by the staged one, after it has merged each into the other.
+func (c *Client) commitFill(now fabric.Instant, imported *Import, st *staging) {
+	keys := imported.listKeys()
+	for _, l := range imported.partial.pending {
+		if l.hasRecord() {
+			if _, isApplied := st.table.Merge(&l.record); isApplied {
+				st.equal = 0
+			}
+		}
+	}
+	for _, mac := range keys.MACs {
+		if record, isKnown := st.table.Get(mac); isKnown {
+			c.host.MergeAddress(now, imported, &record, true)
+		}
+	}
+	for _, ip := range keys.IPs {
+		if binding, isBound := st.table.Bindings.Get(ip); isBound {
+			c.host.MergeBinding(now, imported, &binding)
+		}
+	}
+	c.replaceHiddenAddresses(now, imported)
+	digest, resolved := st.table.GetRootDigest(), imported.Segment
+	for _, record := range listAddresses(&resolved, func(*fabric.Address) bool { return true }) {
+		st.table.Merge(&record)
+	}
+	for _, binding := range resolved.Bindings.List() {
+		st.table.MergeBinding(&binding)
+	}
+	if st.table.GetRootDigest() != digest {
+		st.equal = 0
+	}
+	// The history of the resolved keys says nothing about the others.
+	imported.Segment, imported.history, imported.unswept = st.table, st.history, 0
+	c.revokeConfirmations(imported, ^st.equal)
+	c.setConfirmed(imported, st.equal, true)
+	c.endPartial(imported)
+	c.config.Partial.InstallFill(now, imported, &resolved)
+}
+
+// RepairPartialImports follows a change of the racks that the reflector has been told.
+func (f *Feed) RepairPartialImports() {
+	for _, imported := range f.client.lookups.imports {
+		f.repeatPull(imported.VNI())
+	}
+}
+
+// keepResolved precedes the removal of record, whose key stays resolved.
+func (imported *Import) keepResolved(record *fabric.Address) {
+	if imported.partial != nil {
+		imported.partial.absent[record.MAC] = record.GetClaimTime()
+	}
+}
+
+// deniesRecord reports whether the table has had record and has it no longer. held is as in wire.Origin.
+// A partial table has no history of a key from before its lookup, so only a record that it has removed is evidence.
+func (imported *Import) deniesRecord(record unverifiedRecord, held fabric.Span) bool {
+	if imported.partial == nil || record.compareWith(&imported.Segment) != relationAbsent {
+		return imported.provesWithdrawal(&imported.Segment, record, held)
+	}
+	removedClaimAt := imported.partial.absent[record.getKey().MAC]
+	return removedClaimAt != 0 && removedClaimAt >= record.getClaimTime()
+}

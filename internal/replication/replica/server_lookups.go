@@ -1,0 +1,255 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// A switch gets a large tenant segment in parts: first the hosting racks and the records of its own racks, then each key
+// that it looks up, and last, unless it imports on demand, a fill. docs/protocol/lookups.md has the rules.
+
+const (
+	// maxSelectedCount bounds the keys in the unanswered selections of one switch.
+	maxSelectedCount = 1 << 24
+	// vacancyInterval batches the racks that have lost their last address. Until then they get needless broadcasts.
+	vacancyInterval = 2 * time.Second
+	// fillBurstTime is the credit of a fill that has waited, as a time at tuning.Parameters.FillRate.
+	fillBurstTime = 50 * time.Millisecond
+)
+
+// partialSession is the part of a switch's session that serves its partial tables.
+type partialSession struct {
+	policy wire.LookupPolicy
+	// selections qualifies the outstanding requests, and has selectedCount keys.
+	selections    map[fabric.VNI]*wire.Selection
+	selectedCount int
+	// partialSegments has the ordinals of the tenant segments whose last answer was partial.
+	partialSegments bitSet
+	// fills holds the paced requests. The next chunk is due at nextFillAt.
+	fills      []transfer
+	nextFillAt fabric.Instant
+}
+
+// vacancies lists the tenant segments that have had a partial answer, whose vacated racks are sent at dueAt.
+type vacancies struct {
+	vnis  map[fabric.VNI]bool
+	dueAt fabric.Instant
+}
+
+// handleLookupMessage reports whether message is about partial tables.
+func (p *Peer) handleLookupMessage(message wire.Message) (isHandled bool, err error) {
+	switch message := message.(type) {
+	case *wire.LookupPolicy:
+		p.policy = *message
+	case *wire.Selection:
+		return true, p.addSelection(message)
+	case *wire.Lookup:
+		if !p.isIntroduced {
+			return true, ErrNotIntroduced
+		}
+		p.answerLookup(&message.Keys)
+	default:
+		return false, nil
+	}
+	return true, nil
+}
+
+func (p *Peer) addSelection(part *wire.Selection) error {
+	if p.selections == nil {
+		p.selections = map[fabric.VNI]*wire.Selection{}
+	}
+	selection := p.selections[part.VNI]
+	if selection == nil {
+		selection = &wire.Selection{Keys: wire.Keys{VNI: part.VNI}}
+		p.selections[part.VNI] = selection
+	}
+	selection.MACs, selection.IPs, selection.IsFill = append(selection.MACs, part.MACs...), append(selection.IPs, part.IPs...), part.IsFill
+	p.selectedCount += len(part.MACs) + len(part.IPs)
+	if p.selectedCount > maxSelectedCount || len(p.selections) > maxOutstandingCount {
+		return ErrOutstanding
+	}
+	return nil
+}
+
+func (p *Peer) deleteSelection(vni fabric.VNI) {
+	if selection := p.selections[vni]; selection != nil {
+		p.selectedCount -= len(selection.MACs) + len(selection.IPs)
+		delete(p.selections, vni)
+	}
+}
+
+// queueFills returns subscriptions without those that it has queued as fills. It overwrites subscriptions.
+func (p *Peer) queueFills(subscriptions []wire.Subscription) []wire.Subscription {
+	return slices.DeleteFunc(subscriptions, func(subscription wire.Subscription) bool {
+		selection := p.selections[subscription.VNI]
+		if selection == nil || !selection.IsFill {
+			return false
+		}
+		p.deleteSelection(subscription.VNI)
+		p.fills = append(p.fills, transfer{vni: subscription.VNI})
+		return true
+	})
+}
+
+// HasFills reports whether some fill is unfinished.
+func (p *Peer) HasFills() bool { return len(p.fills) > 0 }
+
+// SendFill sends about one UPDATE of a fill, unless that would exceed the rate. It returns the cost in records.
+func (p *Peer) SendFill(now fabric.Instant) (cost int) {
+	if len(p.fills) == 0 || now < p.nextFillAt || !p.readiness.IsComplete && !p.readiness.IsProvisional {
+		return 0
+	}
+	cost = p.sendAnswerChunk(&p.fills)
+	p.nextFillAt = max(p.nextFillAt, now.Add(-fillBurstTime)).Add(time.Duration(cost) * time.Second / time.Duration(p.parameters.FillRate))
+	return cost
+}
+
+// needsPartialAnswer is false for a join in a scoped round, because a lookup could not follow before the recovery ends.
+func (p *Peer) needsPartialAnswer(request *transfer, isJoin bool) bool {
+	if p.selections[request.vni] != nil {
+		return true
+	}
+	if request.isStarted || !p.policy.IsOnDemand && (!isJoin || !p.readiness.IsComplete) {
+		return false
+	}
+	segment := p.server.GetTable(request.vni)
+	return segment != nil && segment.CountRecords() > int(p.policy.Threshold)
+}
+
+// sendPartialAnswers answers those of the requests at the front of queue that need a partial answer, and returns their cost.
+// If that is zero, one chunk reaches none.
+func (p *Peer) sendPartialAnswers(queue *[]transfer) (cost int) {
+	if p.policy.Threshold == 0 {
+		return 0
+	}
+	isJoin := queue != &p.transfers[repairPriority]
+	for index := 0; index < min(len(*queue), chunkSize/segmentCost+1) && cost < chunkSize; {
+		if request := &(*queue)[index]; p.needsPartialAnswer(request, isJoin) {
+			cost += p.sendPartialAnswer(request)
+			copy((*queue)[1:], (*queue)[:index])
+			(*queue)[0], *queue = transfer{}, (*queue)[1:]
+		} else {
+			index++
+		}
+	}
+	return cost
+}
+
+// sendPartialAnswer sends the whole answer at once. The switch ignores a change that precedes the record of its key.
+func (p *Peer) sendPartialAnswer(request *transfer) (cost int) {
+	s := p.server
+	segment := s.getOrCreate(request.vni)
+	keys := wire.Keys{VNI: request.vni}
+	if selection := p.selections[request.vni]; selection != nil {
+		keys = selection.Keys
+	}
+	p.deleteSelection(request.vni)
+	var local []fabric.Address
+	for _, rack := range p.Racks.List() {
+		local = segment.AppendAtRack(local, rack)
+	}
+	selected := Table{Segment: table.NewSegment(request.vni)}
+	found := findRecords(&segment.Segment, &keys, local)
+	for _, record := range slices.Concat(found.addresses, found.owners) {
+		selected.Merge(&record)
+	}
+	for _, record := range found.bindings {
+		selected.MergeBinding(&record)
+	}
+	p.flush(false)
+	racks := segment.ListHostingRacks()
+	p.transport.Send(&wire.HostingRacks{VNI: request.vni, Racks: racks})
+	for queue := []transfer{*request}; len(queue) > 0; {
+		addressCount, _ := p.sendChunk(&queue, &s.chunk, func(fabric.VNI) answerSource { return answerSource{segment: &selected} })
+		s.Counters.BulkRecordsSent += uint64(addressCount)
+	}
+	if s.vacancies.vnis == nil {
+		s.vacancies.vnis = map[fabric.VNI]bool{}
+	}
+	s.vacancies.vnis[request.vni] = true
+	p.partialSegments.add(segment.ordinal)
+	return segmentCost + len(keys.MACs) + len(keys.IPs) + len(local) + len(racks)/segmentCost
+}
+
+// foundRecords is in the order of an answer: each record's key follows from the request or from an earlier record.
+type foundRecords struct {
+	addresses []fabric.Address
+	bindings  []fabric.Binding
+	// owners holds the addresses that bindings name.
+	owners []fabric.Address
+}
+
+// findRecords returns addresses and the addresses of keys, the bindings of keys and of all those addresses, and their owners.
+func findRecords(segment *table.Segment, keys *wire.Keys, addresses []fabric.Address) (found foundRecords) {
+	for _, mac := range keys.MACs {
+		if record, isKnown := segment.Get(mac); isKnown {
+			addresses = append(addresses, record)
+		}
+	}
+	for _, ip := range keys.IPs {
+		addresses = segment.AppendOwners(addresses, ip.ToIPv4())
+	}
+	found.addresses = addresses
+	if segment.Bindings == nil {
+		return found
+	}
+	ips := slices.Clone(keys.IPs)
+	for index := range addresses {
+		ips = append(append(ips, addresses[index].IP.ToIP()), segment.Bindings.ListByMAC(addresses[index].MAC)...)
+	}
+	for _, ip := range ips {
+		binding, isBound := segment.Bindings.Get(ip)
+		if !isBound {
+			continue
+		}
+		found.bindings = append(found.bindings, binding)
+		if owner, isKnown := segment.Get(binding.MAC); isKnown {
+			found.owners = append(found.owners, owner)
+		}
+	}
+	return found
+}
+
+// answerLookup answers from the table as it is. The switch knows from the last Readiness what that covers.
+func (p *Peer) answerLookup(keys *wire.Keys) {
+	s := p.server
+	s.Counters.Lookups += uint64(len(keys.MACs) + len(keys.IPs))
+	p.flush(false)
+	if segment := s.GetTable(keys.VNI); segment != nil {
+		found := findRecords(segment, keys, nil)
+		for _, batch := range [...]changeBatch{
+			{addresses: wire.Addresses{Records: found.addresses}, bindings: wire.Bindings{Records: found.bindings}}, {addresses: wire.Addresses{Records: found.owners}},
+		} {
+			batch.send(p.transport)
+		}
+	}
+	p.transport.Send(&wire.LookupComplete{Keys: *keys})
+}
+
+// sendVacatedRacks tells the switches with a partial table which racks need its broadcasts no longer.
+func (s *Server) sendVacatedRacks(now fabric.Instant) {
+	v := &s.vacancies
+	if len(v.vnis) == 0 || now < v.dueAt {
+		return
+	}
+	v.dueAt = now.Add(vacancyInterval)
+	for _, vni := range slices.Sorted(maps.Keys(v.vnis)) {
+		segment := s.segments.Get(vni)
+		if segment == nil {
+			delete(v.vnis, vni)
+			continue
+		}
+		vacated := wire.HostingRacks{VNI: vni, IsVacated: true, Racks: segment.TakeVacatedRacks()}
+		for _, p := range s.peers {
+			if len(vacated.Racks) > 0 && p.partialSegments.contains(segment.ordinal) && p.subscriptions.contains(segment.ordinal) && !p.isSuspended {
+				p.flush(false)
+				p.transport.Send(&vacated)
+			}
+		}
+	}
+}
