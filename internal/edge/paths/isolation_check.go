@@ -14,15 +14,15 @@ import (
 const (
 	// sampleSize is the number of witnesses of an isolation check, and of relays in one round of a path search.
 	sampleSize = 8
-	// BackgroundIntervals spaces, in BFD intervals, the tests that no unicast frame waits for: background echoes, surveys
+	// BackgroundIntervals spaces, in BFD intervals, the tests that no unicast frame waits for: background echoes, isolation checks
 	// that no failed tunnel has caused, and those for broadcasts, each of which can reach every switch.
 	BackgroundIntervals = 5
 )
 
-// survey decides whether a missed echo is this switch's own fault. It asks a random sample of all
+// isolationCheck decides whether a missed echo is this switch's own fault. It asks a random sample of all
 // switches, because one answer would not do: a few switches can be cut off together.
 type isolationCheck struct {
-	// silent holds the witnesses that have not answered. The survey runs until two thirds of
+	// silent holds the witnesses that have not answered. The check runs until two thirds of
 	// witnessCount have.
 	silent       []*Remote
 	witnessCount int
@@ -150,7 +150,7 @@ func (s *Selector) requestIsolationCheck(now fabric.Instant) {
 	}
 }
 
-// alertSiblings makes the other switches of this one's racks survey too, as soon as this isolation check is
+// alertSiblings makes the other switches of this one's racks check too, as soon as this isolation check is
 // likely to fail. The racks are about to move their flows to them, and they may be cut off as well.
 // Only a switch whose own traffic has missed an echo alerts, so an alert causes no other.
 func (s *Selector) alertSiblings(now fabric.Instant, gracePeriod bfd.GracePeriod) {

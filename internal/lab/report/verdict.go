@@ -128,6 +128,9 @@ func (report *Report) formatFigures() []string {
 		lines = append(lines, fmt.Sprintf("prepared moves %d: lost %d of %d packets, and %d more during faults", moves.Count, moves.Lost, moves.Packets, moves.LostInFaults))
 	}
 	lines = append(lines, report.formatRecovery()...)
+	if len(report.Exempted) > 0 {
+		lines = append(lines, "observations that no promise covers, such as a gap while a rack had no path (docs/checker.md#exemptions):")
+	}
 	for _, reason := range slices.Sorted(maps.Keys(report.Exempted)) {
 		lines = append(lines, fmt.Sprintf("exempted: %s %d", reason, report.Exempted[reason]))
 	}
