@@ -35,6 +35,24 @@ func (t *topology) needsRelay(source, target *peer) bool {
 	return source == nil || source.neighbor == nil || t.IsPartial && !t.Hears(source.id, target.id)
 }
 
+// isAttachmentRelayer reports whether target gets the attachments of source from this reflector. In a full mesh only
+// its nearest peers relay those of a reflector, so a record floods the ring of router IDs at a constant cost per reflector.
+func (t *topology) isAttachmentRelayer(source, target *peer) bool {
+	return target.neighbor == nil || t.needsRelay(source, target) || t.IsNearestPeer(target.id, promptRelayerCount)
+}
+
+// requestSkippedAttachments follows a change of the own record from previous. A peer that has become one of the nearest has not
+// relayed what it received earlier, and its predecessor may have failed before it did.
+func (t *topology) requestSkippedAttachments(previous, local *wire.Adjacency) {
+	for _, p := range t.reflector.mesh {
+		if !p.isClosed && linkstate.IsNearest(local, p.id, promptRelayerCount) && !linkstate.IsNearest(previous, p.id, promptRelayerCount) {
+			// The peer relays from this record on.
+			p.Send(local)
+			p.Send(&wire.AttachmentRequest{Digests: t.reflector.attachments.digest})
+		}
+	}
+}
+
 func (t *topology) sendAll(p *peer) {
 	for adjacency := range t.ListAdjacencies() {
 		p.Send(adjacency)
@@ -182,6 +200,7 @@ func (t *topology) updateLocalAdjacency(now fabric.Instant) {
 	if t.isSuperseded || !slices.Equal(local.Lagging, previous.Lagging) ||
 		!slices.Equal(local.Reflectors, previous.Reflectors) || !slices.Equal(local.Switches, previous.Switches) {
 		t.floodAdjacency(nil, local)
+		t.requestSkippedAttachments(previous, local)
 	}
 	t.isLocalStale, t.isSuperseded = false, false
 }

@@ -88,12 +88,18 @@ func (d *Database) HearsPromptly(reflector, other fabric.RouterID) bool {
 // IsNearestPeer reports whether this reflector is among the count that id hears and that are nearest to it, in
 // the ring of their router IDs. It is also true if the record of id does not list this one.
 func (d *Database) IsNearestPeer(id fabric.RouterID, count int) bool {
-	if !d.Hears(id, d.self) {
+	adjacency := d.adjacencies[id]
+	return adjacency == nil || IsNearest(adjacency, d.self, count)
+}
+
+// IsNearest is Database.IsNearestPeer for the reflector peer, by adjacency.
+func IsNearest(adjacency *wire.Adjacency, peer fabric.RouterID, count int) bool {
+	peers := adjacency.Reflectors
+	own, isListed := slices.BinarySearch(peers, peer)
+	if !isListed {
 		return true
 	}
-	peers := d.adjacencies[id].Reflectors
-	own, _ := slices.BinarySearch(peers, d.self)
-	next, _ := slices.BinarySearch(peers, id)
+	next, _ := slices.BinarySearch(peers, adjacency.Reflector)
 	distance := (own - next + len(peers)) % len(peers)
 	return distance < count/2 || distance >= len(peers)-count/2
 }
@@ -102,11 +108,12 @@ func (d *Database) IsNearestPeer(id fabric.RouterID, count int) bool {
 func (d *Database) Update() (changes Changes) {
 	g := newGraph(slices.Collect(d.ListAdjacencies()))
 	members, edgeCount := g.findComponent(d.self, absent)
-	var component, heard, missing []fabric.RouterID
+	var component []fabric.RouterID
+	heard := mergeLists(members, func(adjacency *wire.Adjacency) []fabric.RouterID { return adjacency.Switches })
+	missing := mergeLists(members, func(adjacency *wire.Adjacency) []fabric.RouterID { return adjacency.Missing })
 	d.isStale, d.IsPartial, d.HasLag = false, edgeCount < len(members)*(len(members)-1), false
 	for _, adjacency := range members {
 		component = append(component, adjacency.Reflector)
-		heard, missing = fabric.MergeSorted(heard, adjacency.Switches), fabric.MergeSorted(missing, adjacency.Missing)
 		d.HasLag = d.HasLag || len(adjacency.Lagging) > 0
 	}
 	slices.Sort(component)
@@ -123,9 +130,20 @@ func (d *Database) Update() (changes Changes) {
 // not keep a failed switch in use. So a switch that another reflector is missing counts only if its own session,
 // and a chain of sessions from that reflector to this one, do not lag.
 func (d *Database) subtractCurrent(g graph, missing []fabric.RouterID) []fabric.RouterID {
-	current, _ := g.findComponent(d.self, lagging)
-	for index := 0; index < len(current) && len(missing) > 0; index++ {
-		missing = fabric.SubtractSorted(missing, fabric.SubtractSorted(current[index].Switches, current[index].Lagging))
+	if len(missing) == 0 {
+		return nil
 	}
-	return missing
+	current, _ := g.findComponent(d.self, lagging)
+	return fabric.SubtractSorted(missing, mergeLists(current, func(adjacency *wire.Adjacency) []fabric.RouterID {
+		return fabric.SubtractSorted(adjacency.Switches, adjacency.Lagging)
+	}))
+}
+
+// mergeLists returns the union of the sorted lists that getList selects from records, which must not be empty.
+func mergeLists(records []*wire.Adjacency, getList func(*wire.Adjacency) []fabric.RouterID) []fabric.RouterID {
+	if len(records) == 1 {
+		return getList(records[0])
+	}
+	middle := len(records) / 2
+	return fabric.MergeSorted(mergeLists(records[:middle], getList), mergeLists(records[middle:], getList))
 }

@@ -106,6 +106,8 @@ type serverSegment struct {
 	ordinal uint32
 	// changeCount and unloggedCount are the server's counts after the latest such change here.
 	changeCount, unloggedCount uint64
+	// unnumberedCount is unloggedCount after the latest change that no receipt can cover.
+	unnumberedCount uint64
 	// creations is the tenant segment's share of the logged creations.
 	creations fabric.TokenBucket
 }
@@ -254,7 +256,9 @@ func (s *Server) sendRequests(now fabric.Instant) {
 	s.pullCount = 0
 	for _, p := range s.peers {
 		if p.hasRequests() && (!p.isReflector || !s.hasRequests) {
-			p.stateWatermark()
+			if p.stateWatermark(); p.isReflector {
+				p.sendReceipts()
+			}
 			credit -= min(share, p.sendRequests(min(credit, share-p.outstandingCost)))
 		}
 		if p.isIntroduced && !p.isSuspended {

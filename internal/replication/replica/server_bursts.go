@@ -20,6 +20,10 @@ const (
 type unloggedChanges struct {
 	// count starts at 1, so that a cursor with zero is owed every tenant segment.
 	count uint64
+	// meshOfferedCount is the result of getMeshOfferedCount at startedAt.
+	meshOfferedCount uint64
+	// removedOriginCount is the highest unloggedRange.count of a reflector that has left the mesh.
+	removedOriginCount uint64
 	// A burst lasts from startedAt until getQuietTime after latestAt.
 	startedAt, latestAt fabric.Instant
 	// routedAt is the latest unlogged change that was no copy, and overloadedAt the latest that no share has caused.
@@ -75,7 +79,7 @@ func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack 
 func (s *Server) recordUnlogged(now fabric.Instant, segment *serverSegment, isBulk bool) {
 	u := &s.unlogged
 	if !s.isInBurst(now) {
-		u.startedAt = now
+		u.startedAt, u.meshOfferedCount = now, s.getMeshOfferedCount()
 	}
 	if now.Sub(u.sampledAt) >= s.getQuietTime() {
 		u.quietCount, u.sampledCount, u.sampledAt = u.sampledCount, u.count, now

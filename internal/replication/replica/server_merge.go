@@ -15,6 +15,7 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 		s.recordUnlogged(now, segment, isBulk)
 		added.isMeshOnly = true
 		if added.origin != nil || isBulk {
+			s.recordMeshOmission(segment, &added)
 			return false
 		}
 	}

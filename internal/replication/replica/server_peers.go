@@ -38,7 +38,8 @@ type Peer struct {
 	storedAt         fabric.Timestamp
 	hasHeardSwitches bool
 	// merged is the latest run of a reflector's numbered changes that this table has merged.
-	merged wire.Receipt
+	merged   wire.Receipt
+	unlogged unloggedRange
 	peerSession
 }
 
@@ -100,6 +101,7 @@ func (p *Peer) Remove(now fabric.Instant) {
 	s.Tracker.RemoveSource(now, p.source)
 	if slices.Contains(s.reflectors, p) {
 		s.retention.tableLostAt = now
+		s.unlogged.removedOriginCount = max(s.unlogged.removedOriginCount, p.unlogged.count)
 	}
 	isRemoved := func(other *Peer) bool { return other == p }
 	s.peers, s.reflectors = slices.DeleteFunc(s.peers, isRemoved), slices.DeleteFunc(s.reflectors, isRemoved)

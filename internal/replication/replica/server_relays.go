@@ -27,6 +27,7 @@ type relays struct {
 	isAwaited, isPending bool
 	// numberedCount is the number of records of the peer's last Numbering that have not arrived.
 	numberedCount int
+	offerWait     offerWait
 }
 
 // receiptTable holds one receipt per origin, sorted by router ID.
@@ -90,19 +91,20 @@ func (p *Peer) receiveReceipts(message *wire.Receipts) {
 	p.relays.isAwaited = false
 }
 
-// answerReceiptRequest tells the peer which changes of the other reflectors this table has merged since the last answer, if it has asked.
-func (p *Peer) answerReceiptRequest() {
-	if !p.relays.isPending {
-		return
-	}
+// sendReceipts tells the reflector which changes of the others this table has merged since the last Receipts. Besides
+// answering a request, it precedes each message that makes the peer send all its relays.
+func (p *Peer) sendReceipts() {
 	answer := &p.server.receipts
-	answer.Ranges, p.relays.isPending = answer.Ranges[:0], false
+	answer.Ranges = answer.Ranges[:0]
 	for _, origin := range p.server.reflectors {
 		if origin != p && origin.merged.First < origin.merged.End && p.relays.sent.set(origin.merged) {
 			answer.Ranges = append(answer.Ranges, origin.merged)
 		}
 	}
-	p.transport.Send(answer)
+	if p.relays.isPending || len(answer.Ranges) > 0 {
+		p.relays.isPending = false
+		p.transport.Send(answer)
+	}
 }
 
 // getRelayEnd returns the index below which the relays wait no longer.
@@ -121,10 +123,14 @@ func (p *Peer) getRelayEnd() uint64 {
 
 // requestReceipts asks about the relays that are still unsent.
 func (p *Peer) requestReceipts() {
-	if r := &p.relays; !r.isAwaited && p.stream.index < p.server.log.count {
-		r.isAwaited, r.askedEnd = true, p.server.log.count
-		p.transport.Send(&wire.ReceiptRequest{})
+	if !p.relays.isAwaited && p.stream.index < p.server.log.count {
+		p.sendReceiptRequest()
 	}
+}
+
+func (p *Peer) sendReceiptRequest() {
+	p.relays.isAwaited, p.relays.askedEnd = true, p.server.log.count
+	p.transport.Send(&wire.ReceiptRequest{})
 }
 
 // sendRelays sends the changes of other reflectors below end, unless the peer has them.

@@ -68,7 +68,7 @@ func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, disca
 	}
 	loaded.Bindings = segment.Bindings
 	s.unlogged.count++
-	segment.Segment, segment.unloggedCount = loaded, s.unlogged.count
+	segment.Segment, segment.unloggedCount, segment.unnumberedCount = loaded, s.unlogged.count, s.unlogged.count
 	return conflicts, discarded
 }
 

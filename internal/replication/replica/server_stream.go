@@ -82,7 +82,9 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 		return
 	}
 	s, st := p.server, &p.stream
-	p.answerReceiptRequest()
+	if p.relays.isPending {
+		p.sendReceipts()
+	}
 	if p.validateCursor(); !isLazyDue && p.isReflector && !p.NeedsRelays {
 		p.sendEagerChanges()
 		return
@@ -99,7 +101,9 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 		quietTime, maxDelay = 4*quietTime, 2*maxDelay
 	}
 	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.pendingSince) >= maxDelay
-	if p.isOfferPremature() {
+	if p.isReflector && st.offeredCount != 0 && now.Sub(st.pendingSince) < maxDelay && (!isDue || p.postponeOffers()) {
+		p.flushWithoutOffers()
+	} else if p.isOfferPremature() {
 		p.flush(isDue && !s.isLoading() && (s.unlogged.count > 1 || s.log.first > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
 	} else if p.flush(isDue || st.offeredCount == 0); !isStandby && !p.isReflector {
 		p.offerQuietSegments()
@@ -239,8 +243,12 @@ func (s *Server) isCurrent(entry *change) bool {
 func (p *Peer) sendOffers(endCount uint64) {
 	s, st := p.server, &p.stream
 	var offer wire.Offer
+	hasReceipts := p.isReflector && p.countMissingChanges() == 0
 	for ordinal, segment := range s.byOrdinal {
 		isImported := p.subscriptions.contains(uint32(ordinal)) || (p.isReflector || p.ImportsAll) && segment != nil && !segment.IsEmpty()
+		if hasReceipts && isImported {
+			isImported = segment.unnumberedCount > st.offeredCount
+		}
 		if isImported && (st.offeredCount == 0 || segment.unloggedCount > st.offeredCount) && segment.unloggedCount <= endCount {
 			offer.Segments = append(offer.Segments, segment.summarize())
 		}
@@ -259,7 +267,10 @@ func (p *Peer) sendOffers(endCount uint64) {
 // SendRecords sends the current records of keys. The result is valid until the next call of the Server.
 func (p *Peer) SendRecords(keys []fabric.Key) []fabric.Address {
 	s := p.server
-	p.stateWatermark()
+	if p.stateWatermark(); p.isReflector && p.CountUnsent() > 0 {
+		// A change that arrives first without its number is relayed to every reflector.
+		p.sendEagerChanges()
+	}
 	s.output.reset()
 	for _, key := range keys {
 		if record, isKnown := s.GetAddress(key); isKnown {
@@ -277,6 +288,8 @@ func (p *Peer) SendMarker(marker *wire.Marker) {
 		p.flush(false)
 		p.updateCopyEpoch()
 		marker.NeedsRoutes = p.server.NeedsRoutes()
+	} else {
+		p.sendReceipts()
 	}
 	p.transport.Send(marker)
 }
