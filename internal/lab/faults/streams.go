@@ -132,8 +132,12 @@ func (emulator *Emulator) GetBacklog(id node.ConnectionID) int {
 	}
 	backlog := emulator.getHeldSize(connection)
 	connection.hasReportedBacklog = connection.hasReportedBacklog || backlog > 0
-	if connection.transportID != 0 {
-		backlog += emulator.options.Network.GetBacklog(connection.transportID)
+	if connection.transportID == 0 {
+		return backlog
+	}
+	if refusedSize := emulator.options.Network.GetBacklog(connection.transportID); refusedSize > 0 {
+		// A full transport would not have taken the delayed bytes either.
+		return refusedSize + connection.outboundSize
 	}
 	return backlog
 }
