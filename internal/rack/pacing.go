@@ -32,8 +32,12 @@ func (announcer *announcer) updateStepBudget(now fabric.Instant) int {
 		return p.budget
 	case p.updatedAt == 0 || elapsed > learningTime:
 		p.budget = firstStepBudget
-	case announcer.isCongested(now) || announcer.hasBacklog():
+	case announcer.hasBacklog():
 		p.budget = max(minStepBudget, p.budget/2)
+	case announcer.isCongested(now):
+		// One datagram per rack congests no switch. Less would keep a cold start in small batches, whose cost sustains the
+		// congestion (journal/mesh-cost.md).
+		p.budget = max(minStepBudget, min(len(announcer.host.racks)*datagramCost, firstStepBudget), p.budget/2)
 	default:
 		p.budget = min(maxStepBudget, p.budget+stepBudgetIncrease)
 	}
