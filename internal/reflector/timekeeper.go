@@ -72,6 +72,17 @@ func (k *timekeeper) requestClockSamples() {
 
 func (p *peer) isLocal() bool { return p.Peer().Capability.Site == p.reflector.config.Site }
 
+// sampledReflectorCount is the size of the mesh above which the other sites' reflectors are sampled less often.
+const sampledReflectorCount = 16
+
+// setPollRate keeps this reflector's rate of clock requests constant in a larger mesh. Every sample can advance the clock,
+// so more peers make up for fewer samples of each. The own site's give the tightest bounds, and keep the full rate.
+func (k *timekeeper) setPollRate(p *peer) {
+	if !p.isLocal() {
+		p.SetClockSlowdown((len(k.reflector.neighbors) + 1) / sampledReflectorCount)
+	}
+}
+
 // findLocalPeer returns the session by which this host measures its own delay, or nil.
 func (k *timekeeper) findLocalPeer() *peer {
 	r := k.reflector

@@ -307,6 +307,8 @@ func (c *Clock) ReadLatest(now fabric.Instant, siteRoundTrip time.Duration) (lat
 
 // Poller schedules the requests of one BGP session. The zero value is due at once.
 type Poller struct {
+	// Slowdown multiplies every interval, if it is above 1.
+	Slowdown    int
 	nextAt      fabric.Instant
 	sampleCount int
 }
@@ -317,15 +319,22 @@ func (p *Poller) ShouldRequest(now fabric.Instant) bool {
 	if now < p.nextAt {
 		return false
 	}
-	if p.nextAt = now.Add(steadyInterval); !p.HasInitialSamples() {
-		p.nextAt = now.Add(initialInterval)
+	if p.nextAt = now.Add(p.scaleInterval(steadyInterval)); !p.HasInitialSamples() {
+		p.nextAt = now.Add(p.scaleInterval(initialInterval))
 	}
 	return true
 }
 
+func (p *Poller) scaleInterval(interval time.Duration) time.Duration {
+	return interval * time.Duration(max(1, p.Slowdown))
+}
+
+// Restart takes the initial samples again.
+func (p *Poller) Restart() { p.nextAt, p.sampleCount = 0, 0 }
+
 // ShortenInterval makes the next request follow as quickly as the initial ones.
 func (p *Poller) ShortenInterval(now fabric.Instant) {
-	p.nextAt = min(p.nextAt, now.Add(initialInterval))
+	p.nextAt = min(p.nextAt, now.Add(p.scaleInterval(initialInterval)))
 }
 
 // Expedite makes the next request due.

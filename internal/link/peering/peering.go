@@ -254,7 +254,10 @@ func (p *Peering) ConvertClockReply(now fabric.Instant, reply *wire.ClockReply) 
 func (p *Peering) ShortenClockPollInterval(now fabric.Instant) { p.clockPoller.ShortenInterval(now) }
 
 // RestartClockPolling takes the initial samples again.
-func (p *Peering) RestartClockPolling() { p.clockPoller = clock.Poller{} }
+func (p *Peering) RestartClockPolling() { p.clockPoller.Restart() }
+
+// SetClockSlowdown multiplies the intervals between clock requests by factor.
+func (p *Peering) SetClockSlowdown(factor int) { p.clockPoller.Slowdown = factor }
 
 // HasClockSamples reports whether the initial samples have been taken.
 func (p *Peering) HasClockSamples() bool { return p.clockPoller.HasInitialSamples() }
