@@ -22,7 +22,7 @@ const (
 // ones. A subpackage is in the layer of its parent, unless it is listed itself.
 var layers = [][]string{
 	{"api", "client"},
-	{"codec/bgp", "core/tuning", "core/vrf", "core/release", "core/testtier"},
+	{"codec/bgp", "core/tuning", "core/timing", "core/vrf", "core/release", "core/testtier"},
 	{"core/node", "sys/pressure", "config"},
 	// The DHCP library has the types of package net in its interface.
 	append([]string{"codec/dhcp"}, protocolPackages...),

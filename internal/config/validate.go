@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/timing"
 )
 
 const (
@@ -113,7 +114,7 @@ func (reflector *Reflector) Validate(newError ErrorFunc) error {
 	check.requireSealing(&reflector.Process, reflector.TLS)
 	check.requireRouter(&reflector.Router)
 	check.require(reflector.DataDir != "", "data_dir", "required: expected the directory of the reflector's store")
-	check.requireDuration("tombstone_retention", reflector.TombstoneRetention, time.Second, maxDuration)
+	check.requireDuration("tombstone_retention", reflector.TombstoneRetention, timing.MinTombstoneRetention, maxDuration)
 	check.requirePeers("", "mesh", reflector.Mesh)
 	for index, client := range reflector.Switches {
 		path := fmt.Sprintf("switches[%d]", index)

@@ -2,9 +2,9 @@ package feeds
 
 import (
 	"maps"
-	"time"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/timing"
 	"bilvane.example/evpn/internal/edge/paths"
 )
 
@@ -12,7 +12,7 @@ import (
 // dropped meanwhile, and nobody writes its removal. A switch that a reflector hears has sent all its links, so any other is gone.
 
 // staleLinkDelay lets a switch's attachments cross the mesh, if they have taken another path than the report that it is heard.
-const staleLinkDelay = 1500 * time.Millisecond
+const staleLinkDelay = timing.PropagationTime
 
 // staleLinks holds the links that this switch knows and one serving reflector lacks.
 type staleLinks struct {

@@ -1,10 +1,9 @@
 package learning
 
 import (
-	"time"
-
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/timing"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
@@ -12,7 +11,7 @@ import (
 )
 
 // PropagationTime is the time in which a rack's switches learn that a sibling's link has returned, through BFD, damping and the feeds.
-const PropagationTime = 1500 * time.Millisecond
+const PropagationTime = timing.PropagationTime
 
 // rackWatch is what the aging of one rack's addresses depends on.
 type rackWatch struct {

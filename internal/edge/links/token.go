@@ -1,11 +1,10 @@
 package links
 
 import (
-	"time"
-
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/timing"
 )
 
 // sendLinkEcho measures the round trip of l, and gives the rack the token by which it dates its datagrams.
@@ -36,4 +35,4 @@ func (s *Set) AreAnnouncementsCurrent(now fabric.Instant, l *Link, date *packet.
 
 // MaxLastSeenAge is below the shortest time in which a tombstone can be collected, so no datagram
 // that has waited in a socket outlives its VM's withdrawal.
-const MaxLastSeenAge = time.Second
+const MaxLastSeenAge = timing.MinTombstoneRetention

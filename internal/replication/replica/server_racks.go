@@ -2,17 +2,16 @@ package replica
 
 import (
 	"iter"
-	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/timing"
 )
 
 // A rack announces every VM on a new link, and its switches probe the unverified records that they are asked about. So it denies an
 // address by having a working link for long enough, while the address stays absent.
 
-// denialTime exceeds the 1 s after which a rack repeats an announcement without a decision.
-const denialTime = 1500 * time.Millisecond
+const denialTime = timing.DenialTime
 
 // isDeniedAt reports whether the absence of record from a table that had every VM of its rack at answeredAt is a denial.
 func isDeniedAt(answeredAt fabric.Timestamp, record unverifiedRecord, origin wire.Origin) bool {
