@@ -123,3 +123,6 @@ Each of the three is wrong without the unproven records too, and right with 0.3,
 
 `move-misordered-after-start-behind-long-delay` was listed together with this design, but is older: it is wrong in 2 of 700 streams at the commit before, and in 5 of 700 now. Those counts are too small to show a rise.
 In stream 7 a switch confirms the earlier rack 246 ms after the move, within the injected delay, and that route outranks the later one for 110 ms. Why its number is higher was not traced.
+
+With the racks' answers on the switches (11bbdd91), from seed 520000000: 1,500 dense seeds have no wrong answer and 41 late runs (2.7%). The first 300 of them ran before the last rebase.
+1,000 default seeds, and 300 each of `aging` and `recovery`, have no violation. At the former rate of 1 in 800, 1,500 seeds are clean in 15% of campaigns, so this shows no regression and proves no gain.

@@ -564,7 +564,7 @@
   file: internal/replication/replica/server_racks.go
   old: "p.server.withdrawUnproven(now, record)"
   new: "_ = now"
-  test: internal/lab/sim TestSavedScenariosKeepEveryPromise/deleted-address-returns-from-old-disks
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromise/deleted-address-returns-from-old-disks.yaml
 - name: lost-inquiry-counts-as-answered
   file: internal/replication/replica/server_unverified.go
   old: "case returnedAt > known.repeatedAt:"
@@ -574,7 +574,7 @@
   file: internal/edge/learning/expiry.go
   old: "if isExpired && isCurrent {"
   new: "if isExpired {"
-  test: internal/lab/sim TestSavedScenariosKeepEveryPromise/timeout-precedes-the-address-timeout
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromise/timeout-precedes-the-address-timeout.yaml
 - name: switch-expires-a-known-link
   file: internal/reflector/expiry.go
   old: "if !isKnown && isConfigured"
@@ -584,17 +584,17 @@
   file: internal/rack/idle_time.go
   old: " && !rack.vms.isDeletionPending(key)"
   new: ""
-  test: internal/lab/sim TestSavedScenariosKeepEveryPromiseUnderOtherTiming/earlier
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromiseUnderOtherTiming/earlier-location-after-timeout
 - name: return-round-ignores-omissions
   file: internal/replication/recovery/round.go
   old: "t.recordOmissions(r)"
   new: ""
-  test: internal/lab/sim TestSavedScenariosKeepEveryPromise/join-skips-side
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromise/join-skips-side-between-two-partitions.yaml
 - name: relay-keeps-a-date-from-before-a-step-back
   file: internal/edge/learning/last_seen.go
   old: "step, resampledAt := own.GetStepBack()"
   new: "step, resampledAt := time.Duration(0), now"
-  test: internal/lab/sim TestSavedScenariosKeepEveryPromiseUnderOtherTiming/move
+  test: internal/lab/sim TestSavedScenariosKeepEveryPromiseUnderOtherTiming/move-misordered-after-start-behind-long-delay
 - name: restored-vm-claims-before-a-notice
   file: internal/edge/learning/learn.go
   old: " && !t.awaitsRackDecision(&seen, &record)"

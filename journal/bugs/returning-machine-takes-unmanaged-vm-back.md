@@ -35,3 +35,4 @@ One that reaches a switch after the other rack's record, and before the rack has
 
 Undating the frames on the rack cannot close that window, because the rack does not know when the record arrives. So the switch decides: a frame of a restored, emulated VM claims over another rack's
 live record only once the rack has answered a notice of that record. If the other record is the older one, the claim is 100 ms later. `TestRestoredVMTakesNoAddressBeforeItsRackAnswersANotice` shows the race without the rule.
+With it the script passes 36 of 36 parallel runs, which proves little, since it did so before.
