@@ -100,8 +100,10 @@ type VMStatus struct {
 	Cause string `json:"cause,omitempty"`
 	// NextDevice is the destination of a prepared migration within the rack.
 	NextDevice *Device `json:"next_device,omitempty"`
-	// IsDown means that the VM's interface is down or has no carrier, whatever the state of its address. Only ListVMs sets it.
+	// IsDown means that the VM's interface is down or has no carrier, whatever the state of its address. Only ListVMs and ListPorts set it.
 	IsDown bool `json:"down,omitempty"`
+	// Port is absent for a VM without a device. Only ListPorts sets it.
+	Port *PortStatus `json:"port,omitempty"`
 	// Drops counts the frames of the guest that its port has dropped since the attach, or since the start of the process.
 	Drops PortDrops `json:"drops,omitempty"`
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"bilvane.example/evpn/api"
 )
@@ -19,6 +20,15 @@ func (client *Client) DetachVM(ctx context.Context, request api.DetachRequest) (
 // ListVMs returns the VMs of the process that match filter.
 func (client *Client) ListVMs(ctx context.Context, filter api.VMFilter) ([]api.VMStatus, error) {
 	return api.ListVMs.Call(ctx, client, filter)
+}
+
+// ListPorts is ListVMs with the carrier and the counters of each port. A rack process of 0.3, which an upgrade restarts last, has none.
+func (client *Client) ListPorts(ctx context.Context, filter api.VMFilter) ([]api.VMStatus, error) {
+	list, err := api.ListPorts.Call(ctx, client, filter)
+	if errors.Is(err, ErrUnsupported) {
+		return client.ListVMs(ctx, filter)
+	}
+	return list, err
 }
 
 // FindVM returns nil if the rack does not host the VM.

@@ -75,7 +75,8 @@ func isReadOnly(path string) bool {
 	switch path {
 	case "/healthz", "/readyz", string(api.GetStatus), string(api.GetPeers), string(api.GetEthernetSegments), string(api.GetAddress), string(api.GetLinks),
 		string(api.ListAddresses), string(api.ListAddressPage), string(api.WatchAddresses), string(api.ListBindings), string(api.ListTenantSegments), string(api.ListChanges), string(api.ListElections),
-		string(api.ListBFDSessions), string(api.ListDuplicates), string(api.ListDepartures), string(api.TracePacket), string(api.SelectIngress), string(api.ListVMs), string(api.WaitForVM),
+		string(api.ListBFDSessions), string(api.ListDuplicates), string(api.ListDepartures), string(api.TracePacket), string(api.SelectIngress), string(api.ListVMs),
+		string(api.ListPorts), string(api.ProbeGuest), string(api.ProbeSize), string(api.GetTraffic), string(api.WaitForVM),
 		string(api.ListNetworks), string(api.ListRoutes):
 		return true
 	}

@@ -77,7 +77,7 @@ func readRequest[Request any](writer http.ResponseWriter, httpRequest *http.Requ
 		if err == nil && (request.VNI == 0 || request.MAC == 0) {
 			err = errors.New("vni and mac are required, and must not be zero")
 		}
-	case api.Empty, api.RackFilter, api.VMFilter, api.BackupRequest, api.WatchRequest:
+	case api.Empty, api.RackFilter, api.VMFilter, api.BackupRequest, api.WatchRequest, api.TrafficRequest:
 		if errors.Is(err, io.EOF) {
 			err = nil
 		}

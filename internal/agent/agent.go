@@ -69,6 +69,8 @@ func (agent *Agent) RegisterHandlers(server *admin.Server) {
 	admin.Handle(server, api.ListProbeTargets, agent.ListProbeTargets)
 	admin.Handle(server, api.WaitForVM, agent.WaitForVM)
 	admin.Handle(server, api.ListVMs, agent.ListVMs)
+	admin.Handle(server, api.ListPorts, diagnostics{agent}.listPorts)
+	admin.Handle(server, api.ProbeGuest, diagnostics{agent}.probeGuest)
 }
 
 // callOnLoop returns the results of function, or the error of a loop that has stopped.
@@ -226,29 +228,6 @@ func (agent *Agent) describeVM(status *rack.VMStatus) api.VMStatus {
 		}
 	}
 	return result
-}
-
-// ListVMs saves each state before it reports it. It reports one that cannot be saved too, because that is logged.
-func (agent *Agent) ListVMs(ctx context.Context, filter api.VMFilter) ([]api.VMStatus, error) {
-	list, err := callOnLoop(agent.loop, func(fabric.Instant) ([]api.VMStatus, error) {
-		list := []api.VMStatus{}
-		for _, status := range agent.host.ListVMs(func(id fabric.RackID, key fabric.Key) bool {
-			name := api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC}
-			return filter.Matches(name) && admin.PermitsRack(ctx, id) && (filter.PortName == "" || agent.portNames[portNameKey{id, filter.PortName}] == name)
-		}) {
-			list = append(list, agent.describeVM(&status))
-		}
-		return list, nil
-	})
-	var keys []string
-	for _, status := range list {
-		err, keys = cmp.Or(err, agent.lockAndPutChanges(ctx, status.GetName())), append(keys, formatRecordKey(status.GetName()))
-	}
-	if len(keys) > 0 && agent.store.Flush(ctx, keys...) != nil {
-		err = cmp.Or(err, ctx.Err())
-	}
-	markDownPorts(agent.devices, list)
-	return list, err
 }
 
 // WaitForVM returns the VM's last state, also after the timeout.

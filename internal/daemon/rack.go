@@ -89,6 +89,7 @@ func (process *process) handleRackQueries(host *rack.Host) {
 			return host.SelectSwitch(now, decoded.Rack, decoded.Frame), nil
 		})
 	})
+	handleQuery(process, api.GetTraffic, rack.Diagnostics{Host: host}.GetTraffic)
 	handleQuery(process, api.GetLinks, func(fabric.Instant, api.Empty) (links []api.Link) {
 		for _, link := range host.GetLinks() {
 			links = append(links, api.Link{

@@ -29,6 +29,9 @@ func (process *process) handleSwitchOperations(machine *edge.Switch) {
 	admin.Handle(process.admin, api.TracePacket, func(_ context.Context, request api.TraceRequest) (api.TraceStep, error) {
 		return callOnLoop(process, func(now fabric.Instant) (api.TraceStep, error) { return machine.Trace(now, request.Datagram) })
 	})
+	admin.Handle(process.admin, api.ProbeSize, func(_ context.Context, request api.SizeProbeRequest) (api.SizeProbeResult, error) {
+		return process.probeSize(&machine.SizeProber, request)
+	})
 	admin.Handle(process.admin, api.ReadCapture, func(_ context.Context, request api.CaptureRequest) (api.Capture, error) {
 		return callOnLoop(process, func(fabric.Instant) (api.Capture, error) {
 			if request.ShouldEnd {

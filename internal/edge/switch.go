@@ -31,6 +31,8 @@ type Switch struct {
 	learner       learning.Learner
 	neighborCache learning.NeighborCache
 	router        irb.Router
+	// SizeProber serves operators.
+	SizeProber SizeProber
 	// client runs the replication protocol for the feeds and the tenant segments.
 	client      *replica.Client
 	awaitingIPs ipQueue
@@ -48,6 +50,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		Racks: s.links.GetRacks(), ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: d.Parameters,
 		Policy: getLookupPolicy(&settings), Partial: partialHost{s},
 	}, replicaHost{s})
+	s.SizeProber = SizeProber{device: d, links: &s.links, paths: &s.paths}
 	s.tenants = tenants.MakeSet(d, &s.links, &s.paths, s.client)
 	s.forwarder = forwarding.MakeForwarder(d, &s.links, &s.paths, &s.tenants, environment.Seed^uint64(environment.WallClock), s.neighborCache.SnoopThirdParty)
 	s.feeds = feeds.MakeSet(d, environment, feeds.Consumers{Links: &s.links, Paths: &s.paths, Tenants: &s.tenants, Client: s.client, Origin: &s.learner})
@@ -82,7 +85,9 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 	}
 	p := &s.received
 	if packet.Decode(payload, p) != nil {
-		s.device.Drops[node.DropMalformed]++
+		if !s.SizeProber.receiveDatagram(from, payload) {
+			s.device.Drops[node.DropMalformed]++
+		}
 		return
 	}
 	if isFromLink(p) {

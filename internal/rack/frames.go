@@ -86,6 +86,7 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 		bridge.host.counters.NoLink++
 		return nil
 	}
+	link.traffic.CountSent(len(frame))
 	if bridge.host.counters.FramesSent++; isSteered {
 		bridge.host.counters.Steered++
 	}
@@ -124,6 +125,7 @@ func (bridge *bridge) dateFrame(now fabric.Instant, rack *rack, link *link, outp
 
 func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, input *packet.Packet) {
 	bridge.host.counters.FramesReceived++
+	link.traffic.CountReceived(len(input.Frame))
 	vni, frame := input.VNI, input.Frame
 	if input.IsFromPort {
 		if isDuplicate := link.reviews.recordReturn(now, vni, frame); !isDuplicate {

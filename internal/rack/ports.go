@@ -25,6 +25,7 @@ type attachedPort struct {
 	listedMACs, allowedMACs, virtualMACs []fabric.MAC
 	policy                               api.Policy
 	drops                                api.PortDrops
+	traffic                              portTraffic
 	// backup is another port that lists key.MAC and has sent from it last, or nil.
 	backup *attachedPort
 	// lentVM is the inactive or failed VM of the port while backup uses its entry, or nil.
@@ -51,9 +52,10 @@ type attachedPort struct {
 // portTable holds the ports of one rack.
 type portTable struct {
 	// byKey has each port under its own address and under its virtual MACs.
-	byKey map[fabric.Key]*attachedPort
-	byVNI map[fabric.VNI][]*attachedPort
-	scan  declarationScan
+	byKey    map[fabric.Key]*attachedPort
+	byVNI    map[fabric.VNI][]*attachedPort
+	scan     declarationScan
+	departed map[fabric.VNI]departedTraffic
 }
 
 func (ports *portTable) add(port *attachedPort) {
@@ -79,6 +81,7 @@ func (rack *rack) removePort(key fabric.Key) {
 		rack.releaseVirtualMAC(fabric.Key{VNI: key.VNI, MAC: mac})
 	}
 	rack.endBackups(port, port.getMACs().Contains)
+	ports.recordDeparture(port)
 	if ports.byVNI[key.VNI] = slices.DeleteFunc(ports.byVNI[key.VNI], func(other *attachedPort) bool { return other == port }); len(ports.byVNI[key.VNI]) == 0 {
 		delete(ports.byVNI, key.VNI)
 	}
@@ -98,8 +101,10 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	}
 	if reason := rack.checkPortFrame(port, frame); reason != portpolicy.Permitted {
 		host.counters.countPortDrop(port, reason)
+		port.traffic.recordDrop(frame, reason)
 		return
 	}
+	port.traffic.recordSent(now, frame)
 	if !rack.admitLenderFrame(port, frame) {
 		host.counters.PortInactive++
 		return
@@ -163,5 +168,8 @@ func (bridge *bridge) writeToPort(port *attachedPort, frame []byte) {
 	}
 	if bridge.fanOuts.writeCount++; port.device == nil || port.device.WriteFrame(frame) != nil {
 		bridge.host.counters.PortWrite++
+		port.traffic.undeliveredCount++
+	} else {
+		port.traffic.CountReceived(len(frame))
 	}
 }

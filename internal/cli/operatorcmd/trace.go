@@ -1,21 +1,22 @@
 package operatorcmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
 	"time"
 
-	"bilvane.example/evpn/api"
-	"bilvane.example/evpn/internal/cli/result"
-
 	"github.com/spf13/cobra"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -27,7 +28,8 @@ func newTraceCommand() *cobra.Command {
 		Use:   "trace SOURCE [DESTINATION]",
 		Short: "Follow a unicast or a broadcast through the switches' live tables",
 		Long: `Follow a UDP datagram between two VMs, given by MAC or IP address, through the forwarding code
-and the live tables of each switch, and check the ports at both ends. Without DESTINATION it is a broadcast. No frame is sent.
+and the live tables of each switch, and check the ports at both ends. Without DESTINATION it is a broadcast.
+The datagram is not sent. Each of the two guests gets an ARP or neighbor probe, and --size probes the underlay.
 The IP addresses select among equal paths, so give those of the real flow, both of one IP version.
 
 Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if no reflector answers.`,
@@ -36,6 +38,9 @@ Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if 
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) (err error) {
 		if flow.Source = arguments[0]; len(arguments) > 1 {
 			flow.Destination = arguments[1]
+		}
+		if command.Flags().Changed("size") && (flow.Size < 1 || flow.Size > math.MaxUint16) {
+			return fmt.Errorf("--size is %d, expected 1 to %d", flow.Size, math.MaxUint16)
 		}
 		if ingressName != "" {
 			if flow.Ingress, err = nodes.FindNode(ingressName); err != nil {
@@ -56,6 +61,7 @@ Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if 
 	addVNIFlag(command, &flow.VNI)
 	command.Flags().Uint16Var(&flow.SourcePort, "source-port", 49152, "UDP source `port`, which selects among equal paths")
 	command.Flags().Uint16Var(&flow.DestinationPort, "destination-port", 7, "UDP destination `port`")
+	command.Flags().IntVar(&flow.Size, "size", 0, "test each link and tunnel with datagrams that carry an IP packet of this many `bytes`, such as the guest's MTU")
 	command.Flags().StringVar(&ingressName, "ingress", "", "start at this `switch` instead of the one that the source rack selects")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("ingress", options.completeNodes(api.RoleSwitch)))
 	return command
@@ -88,21 +94,47 @@ func explainDrop(reason string) string {
 var portFaultTexts = map[operator.PortFault]string{
 	operator.PortAbsent:     "the rack has no VM with this MAC",
 	operator.PortDown:       "its interface is down, or has no carrier",
-	operator.PortFailed:     "its device is gone",
+	operator.PortFailed:     "its device is gone, as after the exit of its hypervisor",
 	operator.PortInactive:   "it is prepared for a migration, and not activated",
 	operator.PortSuperseded: "another rack has taken its address",
+	operator.GuestSilent:    "its device is up, but the guest answers no probe: its link is down, it is paused, or it no longer has its IP",
+}
+
+var carrierTexts = map[api.Carrier]string{
+	api.CarrierAbsent:    "its interface has no carrier: the hypervisor has exited, or the guest's end of a veth is down",
+	api.CarrierHostDown:  "the host's interface is down",
+	api.CarrierGuestDown: "the guest's link is down",
+}
+
+func describeSizeCheck(check operator.SizeCheck) string {
+	switch {
+	case check.Error != "":
+		return fmt.Sprintf("ERROR in the size probe from %s to %s: %s", check.Switch, check.Peer, check.Error)
+	case check.IsPassed:
+		return fmt.Sprintf("the underlay carries %d bytes between %s and %s", check.UnderlaySize, check.Switch, check.Peer)
+	case check.IsReachable:
+		return fmt.Sprintf("DROP underlay_mtu between %s and %s: the underlay carries small datagrams, and drops large ones of %d bytes", check.Switch, check.Peer, check.UnderlaySize)
+	}
+	return fmt.Sprintf("DROP no_answer between %s and %s: no size probe has returned, not even a small one", check.Switch, check.Peer)
 }
 
 func describePort(port operator.TracedPort) string {
 	if port.Fault == "" {
 		return fmt.Sprintf("the port of %v in rack %d was not checked: %s", port.MAC, port.Rack, port.Error)
 	}
-	return fmt.Sprintf("DROP %s at %v in rack %d: %s", port.Fault, port.MAC, port.Rack, portFaultTexts[port.Fault])
+	text := cmp.Or(carrierTexts[port.Carrier], portFaultTexts[port.Fault])
+	if port.Fault == operator.GuestMACChanged {
+		text = fmt.Sprintf("the guest has changed its MAC to %v, which the port drops as source_mac", port.ForeignMAC)
+	}
+	return fmt.Sprintf("DROP %s at %v in rack %d: %s", port.Fault, port.MAC, port.Rack, text)
 }
 
-// summarizePorts continues the last line of a trace, which would otherwise read as a success.
-func summarizePorts(ports []operator.TracedPort) string {
-	if slices.ContainsFunc(ports, func(port operator.TracedPort) bool { return port.Fault != "" }) {
+// summarizeDrops continues the last line of a trace, which would otherwise read as a success.
+func summarizeDrops(trace *operator.Trace) string {
+	if slices.ContainsFunc(trace.SizeChecks, func(check operator.SizeCheck) bool { return !check.IsPassed }) {
+		return ", but not with this size"
+	}
+	if slices.ContainsFunc(trace.Ports, func(port operator.TracedPort) bool { return port.Fault != "" }) {
 		return ", but a port drops the frame"
 	}
 	return ""
@@ -155,8 +187,11 @@ func writeTrace(output io.Writer, nodes *operator.Fabric, trace *operator.Trace)
 			addLine("ERROR %s", hop.Error)
 		}
 	}
+	for _, check := range trace.SizeChecks {
+		lines = append(lines, describeSizeCheck(check))
+	}
 	addPortLines(false)
-	_, err := fmt.Fprintf(output, "%s\nracks reached: %d%s\n", strings.Join(lines, "\n"), trace.DeliveryCount, summarizePorts(trace.Ports))
+	_, err := fmt.Fprintf(output, "%s\nracks reached: %d%s\n", strings.Join(lines, "\n"), trace.DeliveryCount, summarizeDrops(trace))
 	return err
 }
 

@@ -208,9 +208,12 @@ func writeVMs(list ...api.VMStatus) func(io.Writer) error {
 	return func(output io.Writer) error {
 		var rows [][]field
 		for _, vm := range list {
-			sequence, port := "", ""
-			if vm.IsDown {
-				port = "down"
+			sequence, carrier, lastFrame, sentBytes, receivedBytes := "", "", "", "", ""
+			if port := vm.Port; port != nil {
+				carrier, sentBytes, receivedBytes = string(port.Carrier), fmt.Sprint(port.BytesSent), fmt.Sprint(port.BytesReceived)
+				if lastFrame = "never"; port.LastFrameSeconds != nil {
+					lastFrame = fmt.Sprintf("%.1fs", *port.LastFrameSeconds)
+				}
 			}
 			if vm.Sequence != 0 {
 				sequence = fmt.Sprint(uint64(vm.Sequence))
@@ -218,7 +221,8 @@ func writeVMs(list ...api.VMStatus) func(io.Writer) error {
 			rows = append(rows, []field{
 				{"rack", vm.Rack}, {"vni", vm.VNI}, {"mac", vm.MAC}, {"ip", vm.IP}, {"state", vm.State}, {"sequence", sequence},
 				{"device", cmp.Or(vm.TAP, vm.Interface)}, {"macs", joinValues(vm.MACs)},
-				{"ips", joinValues(vm.IPs)}, {"port", port}, {"drops", formatDrops(vm.Drops)}, {"name", string(vm.PortName)}, {"cause", vm.Cause},
+				{"ips", joinValues(vm.IPs)}, {"carrier", carrier}, {"last_frame", lastFrame}, {"bytes_sent", sentBytes}, {"bytes_received", receivedBytes},
+				{"drops", formatDrops(vm.Drops)}, {"name", string(vm.PortName)}, {"cause", vm.Cause},
 			})
 		}
 		return writeTable(output, rows)
@@ -232,7 +236,9 @@ func newVMListCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
 			defer cancel()
-			query := client.Bind(api.ListVMs, options.getFilter())
+			query := func(host *client.Client, ctx context.Context) ([]api.VMStatus, error) {
+				return host.ListPorts(ctx, options.getFilter())
+			}
 			if options.nodes != nil {
 				return options.listFabricVMs(command, query)
 			}

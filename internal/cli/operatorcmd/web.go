@@ -5,10 +5,10 @@ import (
 	"net"
 	"os"
 
-	"bilvane.example/evpn/internal/cli/result"
-
 	"github.com/spf13/cobra"
 
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/ops/operator"
 	"bilvane.example/evpn/internal/ops/web"
@@ -18,6 +18,7 @@ func newWebCommand() *cobra.Command {
 	var options queryOptions
 	var address, tokenPath, token string
 	var isInsecure bool
+	var traffic api.TrafficRequest
 	command := &cobra.Command{
 		Use:   "web",
 		Short: "Serve a live page of the fabric, and its Prometheus metrics",
@@ -58,11 +59,13 @@ func newWebCommand() *cobra.Command {
 		if err := result.Write(command, map[string]string{"url": url}, result.FormatLine("Serving %s", url)); err != nil {
 			return err
 		}
-		return web.Serve(command.Context(), listener, members, token)
+		return web.Serve(command.Context(), listener, members, token, traffic)
 	}
 	options.register(command)
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:8179", "`host:port` to serve on")
 	command.Flags().StringVar(&tokenPath, "token-file", "", "require the token in `FILE` of every request, as a bearer token or a password")
+	// It gives billing and top talkers. It is off because the series grow with racks times tenant segments (journal/port-diagnostics.md).
+	command.Flags().BoolVar(&traffic.HasTenantSegments, "tenant-metrics", false, "add four series per tenant segment and rack, for billing or to find the largest senders")
 	command.Flags().BoolVar(&isInsecure, "insecure", false, "serve without authentication although --listen is not a loopback address")
 	return command
 }

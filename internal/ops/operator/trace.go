@@ -26,6 +26,8 @@ type Flow struct {
 	SourcePort, DestinationPort uint16
 	// Ingress overrides the link that the source rack selects.
 	Ingress *Node
+	// Size is that of the IP packets with which the underlay is probed, or zero for none.
+	Size int
 }
 
 // Hop is the decision of one switch.
@@ -50,12 +52,14 @@ type Trace struct {
 	Hops         []Hop `json:"hops"`
 	// Ports holds the source and the destination of a unicast, if they pass no frames or could not be checked.
 	Ports []TracedPort `json:"ports,omitempty"`
+	// SizeChecks has each link and tunnel of Hops, if the Flow has a Size.
+	SizeChecks []SizeCheck `json:"size_checks,omitempty"`
 	// DeliveryCount counts the racks and third-party switches that get the frame. IsComplete means that no copy is lost.
 	DeliveryCount int  `json:"deliveries"`
 	IsComplete    bool `json:"complete"`
 }
 
-// TraceFlow passes flow through the forwarding code of each switch on its path. It sends no frame.
+// TraceFlow passes flow through the forwarding code of each switch on its path. It sends only probes, and no frame of flow.
 func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 	source, err := f.SelectSource(ctx)
 	if err != nil {
@@ -90,6 +94,9 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 	}
 	if len(reachedRacks) > 0 && !destination.MAC.IsMulticast() && destination != origin.Key {
 		f.tracePort(ctx, trace, reachedRacks[0], destination)
+	}
+	if flow.Size > 0 {
+		f.traceSizes(ctx, trace, flow.Size)
 	}
 	return trace, nil
 }

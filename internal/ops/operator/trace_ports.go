@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,11 +16,13 @@ type PortFault string
 
 // The faults of a port.
 const (
-	PortAbsent     PortFault = "port_absent"
-	PortDown       PortFault = "port_down"
-	PortFailed     PortFault = "port_failed"
-	PortInactive   PortFault = "port_inactive"
-	PortSuperseded PortFault = "port_superseded"
+	PortAbsent      PortFault = "port_absent"
+	PortDown        PortFault = "port_down"
+	PortFailed      PortFault = "port_failed"
+	PortInactive    PortFault = "port_inactive"
+	PortSuperseded  PortFault = "port_superseded"
+	GuestMACChanged PortFault = "guest_mac_changed"
+	GuestSilent     PortFault = "guest_silent"
 )
 
 // TracedPort is an end of a Flow that passes no frames, or whose rack process did not answer.
@@ -27,59 +30,79 @@ type TracedPort struct {
 	Rack  fabric.RackID `json:"rack"`
 	MAC   fabric.MAC    `json:"mac"`
 	Fault PortFault     `json:"fault,omitempty"`
-	Error string        `json:"error,omitempty"`
+	// Carrier explains PortDown, and ForeignMAC explains GuestMACChanged.
+	Carrier    api.Carrier `json:"carrier,omitempty"`
+	ForeignMAC fabric.MAC  `json:"foreign_mac,omitempty"`
+	Error      string      `json:"error,omitempty"`
 }
 
-// selectFault returns the fault of mac among the VMs of its rack and tenant segment, or "" if any port passes its frames.
-func selectFault(list []api.VMStatus, mac fabric.MAC) PortFault {
-	fault := PortAbsent
+// describePort returns the state of mac among the VMs of its rack and tenant segment. It has no fault if any port passes its frames.
+func describePort(list []api.VMStatus, mac fabric.MAC) *TracedPort {
+	port := TracedPort{Fault: PortAbsent}
 	for _, status := range list {
 		switch {
 		case status.MAC != mac && !slices.Contains(status.MACs, mac):
 		case status.State == api.VMFailed:
-			fault = PortFailed
+			port = TracedPort{Fault: PortFailed}
 		case status.IsDown:
-			fault = PortDown
+			port = TracedPort{Fault: PortDown, Carrier: cmp.Or(status.Port, &api.PortStatus{}).Carrier}
 		case status.State == api.VMInactive:
-			fault = PortInactive
+			port = TracedPort{Fault: PortInactive}
 		case status.State == api.VMSuperseded && status.MAC == mac:
-			fault = PortSuperseded
+			port = TracedPort{Fault: PortSuperseded}
 		default:
-			return ""
+			return &TracedPort{}
 		}
 	}
-	return fault
+	return &port
+}
+
+// probeGuest describes a port whose device works.
+func probeGuest(ctx context.Context, host *client.Client, name api.VMName) (*TracedPort, error) {
+	switch result, err := api.ProbeGuest.Call(ctx, host, name); {
+	case err != nil:
+		return nil, err
+	case !result.IsAnswered && result.ForeignMAC != 0:
+		return &TracedPort{Fault: GuestMACChanged, ForeignMAC: result.ForeignMAC}, nil
+	case !result.IsAnswered && result.IsProbed:
+		return &TracedPort{Fault: GuestSilent}, nil
+	}
+	return &TracedPort{}, nil
 }
 
 // bindPortQuery returns nil from a process that cannot tell: one of a lab, whose VMs have no ports, or one without the rack.
-func bindPortQuery(rack fabric.RackID, key fabric.Key) Query[*PortFault] {
-	return func(nodeClient *client.Client, ctx context.Context) (*PortFault, error) {
-		list, err := api.ListVMs.Call(ctx, nodeClient, api.VMFilter{Rack: rack, VNI: key.VNI, MAC: key.MAC})
-		if errors.Is(err, client.ErrUnsupported) {
+func bindPortQuery(name api.VMName) Query[*TracedPort] {
+	return func(host *client.Client, ctx context.Context) (*TracedPort, error) {
+		list, err := host.ListPorts(ctx, name.GetFilter())
+		port := describePort(list, name.MAC)
+		switch {
+		case errors.Is(err, client.ErrUnsupported):
 			return nil, nil
-		} else if err != nil || len(list) > 0 {
-			return new(selectFault(list, key.MAC)), err
+		case port.Fault == "" && list[0].Port != nil:
+			return probeGuest(ctx, host, name)
+		case err != nil || len(list) > 0:
+			return port, err
 		}
-		links, err := api.GetLinks.Call(ctx, nodeClient, api.Empty{})
-		if err != nil || !slices.ContainsFunc(links, func(link api.Link) bool { return link.Rack == rack }) {
+		links, err := host.GetLinks(ctx)
+		if err != nil || !slices.ContainsFunc(links, func(link api.Link) bool { return link.Rack == name.Rack }) {
 			return nil, err
 		}
 		// The MAC may be a further one of some port.
-		list, err = api.ListVMs.Call(ctx, nodeClient, api.VMFilter{Rack: rack, VNI: key.VNI})
-		return new(selectFault(list, key.MAC)), err
+		list, err = host.ListPorts(ctx, api.VMFilter{Rack: name.Rack, VNI: name.VNI})
+		return describePort(list, name.MAC), err
 	}
 }
 
 // tracePort adds the port of key in rack to trace, unless it works or no known process has it.
 func (f *Fabric) tracePort(ctx context.Context, trace *Trace, rack fabric.RackID, key fabric.Key) {
-	answers, _ := AskNodes(ctx, f, f.ListRackProcesses(rack), bindPortQuery(rack, key))
-	port := TracedPort{Rack: rack, MAC: key.MAC}
-	if index := slices.IndexFunc(answers, func(answer Answer[*PortFault]) bool { return answer.Error == "" && answer.Result != nil }); index >= 0 {
-		port.Fault = *answers[index].Result
+	answers, _ := AskNodes(ctx, f, f.ListRackProcesses(rack), bindPortQuery(api.VMName{Rack: rack, VNI: key.VNI, MAC: key.MAC}))
+	var port TracedPort
+	if index := slices.IndexFunc(answers, func(answer Answer[*TracedPort]) bool { return answer.Error == "" && answer.Result != nil }); index >= 0 {
+		port = *answers[index].Result
 	} else if err := DescribeUnanswered(answers); err != nil {
 		port.Error = err.Error()
 	}
-	if port.Fault != "" || port.Error != "" {
+	if port.Rack, port.MAC = rack, key.MAC; port.Fault != "" || port.Error != "" {
 		trace.Ports = append(trace.Ports, port)
 	}
 	trace.IsComplete = trace.IsComplete && port.Fault == ""

@@ -149,6 +149,7 @@ func (o *observation) collectMetrics() *snapshot {
 			s.addStatus(member.Name, member.status)
 		}
 	}
+	s.addSites(o)
 	s.addHistogram("address_convergence_seconds", "Time from the creation or move of an address to its arrival, per switch.", o.latencies.Address)
 	s.addHistogram("withdrawal_convergence_seconds", "Time from a link going down or standby to the arrival of that record, per switch.", o.latencies.Withdrawal)
 	s.addMetric("partitions", "Groups of serving reflectors that do not reach each other.", float64(len(o.mesh.partitions)), nil)

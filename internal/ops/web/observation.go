@@ -31,7 +31,7 @@ type observedNode struct {
 
 func (member *observedNode) hasAnswered() bool { return member.failure == "" }
 
-// observation is the state of the fabric at one time, from which both the page and the metrics derive. It is immutable.
+// observation is the state of the fabric at one time, from which both the page and the metrics derive. Only traffic is filled later.
 type observation struct {
 	startedAt time.Time
 	// revision is that of the Source from which fabric was read.
@@ -46,6 +46,7 @@ type observation struct {
 	latencies    latencies
 	faults       []control.ActiveFault
 	errors       []error
+	traffic      trafficCache
 }
 
 // getName is operator.Fabric.GetName in constant time.

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/common/expfmt"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/ops/operator"
@@ -28,15 +29,16 @@ const (
 type Server struct {
 	observer  observer
 	canInject bool
+	traffic   api.TrafficRequest
 	// searchMutex limits the table scans to one at a time.
 	searchMutex sync.Mutex
 }
 
 // Serve serves the page, its API and the metrics on listener until ctx is canceled. Every request
 // needs token, unless that is empty. Faults can be injected only if listener has a loopback address.
-func Serve(ctx context.Context, listener net.Listener, members *Members, token string) error {
+func Serve(ctx context.Context, listener net.Listener, members *Members, token string, traffic api.TrafficRequest) error {
 	isLocal := isLoopback(listener.Addr().String())
-	server := &Server{observer: observer{members: members}, canInject: isLocal && members.listed.Lab != nil}
+	server := &Server{observer: observer{members: members}, traffic: traffic, canInject: isLocal && members.listed.Lab != nil}
 	handler := http.NewCrossOriginProtection().Handler(server.newMux())
 	if token != "" {
 		handler = requireToken(token, handler)
@@ -114,7 +116,10 @@ func handleJSON[Response any](mux *http.ServeMux, pattern string, handler func(*
 
 func (server *Server) serveMetrics(writer http.ResponseWriter, request *http.Request) {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(server.observer.getObservation(request.Context()).collectMetrics())
+	observed := server.observer.getObservation(request.Context())
+	metrics := observed.collectMetrics()
+	metrics.addTraffic(request.Context(), observed, server.traffic)
+	registry.MustRegister(metrics)
 	families, err := registry.Gather()
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)

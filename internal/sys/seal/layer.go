@@ -20,6 +20,8 @@ const (
 	typeSealed, typeHello, typeReply = 0xa8, 0xac, 0xad
 
 	headerSize, tagSize = 5, 16
+	// Overhead is what sealing adds to a datagram that has no compact form.
+	Overhead = headerSize + tagSize + 1
 	// maxUnsplitSize is the largest datagram that fits every underlay whatever its header.
 	maxUnsplitSize = config.MinUnderlayMTU - 28 - headerSize - tagSize - 1
 	// A sender replaces its session from renewalCounter, long before a nonce could repeat.

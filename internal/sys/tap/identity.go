@@ -50,8 +50,8 @@ type Description struct {
 	// MAC is zero for Location.IsInterface, because that address is not the guest's.
 	MAC fabric.MAC
 	MTU int
-	// IsDown means that the interface is down, or has no carrier.
-	IsDown bool
+	// IsDown means that the interface is down, or has no carrier. IsDisabled means the former.
+	IsDown, IsDisabled bool
 }
 
 var readBootID = sync.OnceValues(func() (string, error) {
@@ -88,7 +88,7 @@ func inspectDevice(location Location) (description Description, err error) {
 	if description.Identity, err = readIdentity(int(request.Uint32())); err != nil {
 		return description, err
 	}
-	if description.IsDown, err = isLinkDown(description.Identity.Index); err != nil {
+	if description.IsDown, description.IsDisabled, err = readLinkState(description.Identity.Index); err != nil {
 		return description, err
 	}
 	if err := unix.IoctlIfreq(socket, unix.SIOCGIFMTU, request); err != nil {

@@ -1,0 +1,101 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/rack"
+)
+
+// A guest is probed guestProbeCount times, so that one lost frame does not count as silence.
+const guestProbeCount, guestProbeInterval = 2, 200 * time.Millisecond
+
+// diagnostics serves the operations that only observe the ports of an agent.
+type diagnostics struct{ *Agent }
+
+// ListVMs serves api.ListVMs.
+func (agent *Agent) ListVMs(ctx context.Context, filter api.VMFilter) ([]api.VMStatus, error) {
+	list, err := diagnostics{agent}.listPorts(ctx, filter)
+	for index := range list {
+		list[index].Port = nil
+	}
+	return list, err
+}
+
+// listPorts saves each state before it reports it. It reports one that cannot be saved too, because that is logged.
+func (agent diagnostics) listPorts(ctx context.Context, filter api.VMFilter) ([]api.VMStatus, error) {
+	list, err := callOnLoop(agent.loop, func(now fabric.Instant) ([]api.VMStatus, error) {
+		list := []api.VMStatus{}
+		for _, status := range agent.host.ListVMs(func(id fabric.RackID, key fabric.Key) bool {
+			name := api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC}
+			return filter.Matches(name) && admin.PermitsRack(ctx, id) && (filter.PortName == "" || agent.portNames[portNameKey{id, filter.PortName}] == name)
+		}) {
+			described := agent.describeVM(&status)
+			described.Port = rack.Diagnostics{Host: agent.host}.GetPortStatus(now, described.GetName())
+			list = append(list, described)
+		}
+		return list, nil
+	})
+	var keys []string
+	for _, status := range list {
+		err, keys = cmp.Or(err, agent.lockAndPutChanges(ctx, status.GetName())), append(keys, formatRecordKey(status.GetName()))
+	}
+	if len(keys) > 0 && agent.store.Flush(ctx, keys...) != nil {
+		err = cmp.Or(err, ctx.Err())
+	}
+	markDownPorts(agent.devices, list)
+	return list, err
+}
+
+// markDownPorts sets IsDown and the carrier in list. It asks the kernel, so it must not run on the loop.
+func markDownPorts(devices Devices, list []api.VMStatus) {
+	for index := range list {
+		status := &list[index]
+		if status.Port == nil || status.State == api.VMFailed {
+			continue
+		}
+		description, err := devices.Inspect(getLocation(&status.VM))
+		status.IsDown = description.IsDown
+		switch {
+		case err != nil:
+			// A device that is gone fails its VM at the next check.
+			status.IsDown, status.Port.Carrier = true, api.CarrierAbsent
+		case !description.IsDown:
+			status.Port.Carrier = api.CarrierUp
+		case !description.IsDisabled:
+			status.Port.Carrier = api.CarrierAbsent
+		case status.TAP != "":
+			status.Port.Carrier = api.CarrierGuestDown
+		default:
+			status.Port.Carrier = api.CarrierHostDown
+		}
+	}
+}
+
+// probeGuest serves api.ProbeGuest.
+func (agent diagnostics) probeGuest(ctx context.Context, name api.VMName) (result api.GuestProbeResult, err error) {
+	ports := rack.Diagnostics{Host: agent.host}
+	var initial *api.PortStatus
+	for round := 0; err == nil && !result.IsAnswered && round < guestProbeCount; round++ {
+		result.IsProbed, err = callOnLoop(agent.loop, func(now fabric.Instant) (bool, error) {
+			initial = cmp.Or(initial, ports.GetPortStatus(now, name))
+			_, err := agent.host.GetVM(name.Rack, name.GetKey())
+			return ports.ProbeGuest(now, name), err
+		})
+		if err != nil || !result.IsProbed {
+			result.ForeignMAC = cmp.Or(initial, &api.PortStatus{}).ForeignMAC
+			break
+		}
+		err = agent.pollLoop(ctx, time.Now().Add(guestProbeInterval), func(now fabric.Instant) (bool, error) {
+			if port := ports.GetPortStatus(now, name); port != nil {
+				result.IsAnswered, result.ForeignMAC = port.FramesSent != initial.FramesSent, port.ForeignMAC
+			}
+			return result.IsAnswered, nil
+		})
+	}
+	return result, err
+}
