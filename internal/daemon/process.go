@@ -99,6 +99,7 @@ func (process *process) getEnvironment() node.Environment {
 // runMachine serves the admin API and drives machine until ctx is canceled.
 func (process *process) runMachine(ctx context.Context, machine node.Machine, inputs LocalInputs) (err error) {
 	process.driver.Prefetcher, _ = machine.(node.DatagramPrefetcher)
+	process.driver.Batcher, _ = machine.(node.InputBatcher)
 	if process.tls != nil {
 		defer process.tls.Release()
 		process.tls.Machine, machine = machine, process.tls

@@ -13,6 +13,8 @@ type frameOrigin uint8
 
 const (
 	originRack frameOrigin = iota
+	// originAnnouncement is a round of the rack's own announcement of an unmanaged VM.
+	originAnnouncement
 	originPort
 	// originPortUnreviewed is a guest's frame that the rack delivers to its other guests only when the switch returns it.
 	originPortUnreviewed

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/mtu"
 )
 
@@ -101,8 +102,13 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 	output := packet.Packet{
 		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted,
 		IsNewLocationEpoch: !source.hasPort && !source.isManaged && !source.isLocationEpochKnown,
-		IsFromPort:         origin != originRack, AwaitsReturn: origin >= originPortUnreviewed, IsRackLocal: origin == originPortRepeated,
-		IsDeclared: rack.hasDeclaredClaim(source, frame), LastSeen: lastSeen, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
+		IsFromPort:         origin >= originPort, AwaitsReturn: origin >= originPortUnreviewed, IsRackLocal: origin == originPortRepeated,
+		IsDeclared: rack.hasDeclaredClaim(source, frame), LastSeen: lastSeen, Frame: frame,
+	}
+	channel := bridge.host.announcer.selectChannel(now, origin != originAnnouncement || !source.isAccepted || source.announcement != 0)
+	if channel == node.DataChannel {
+		// A late acknowledgement would steer the frames off the link.
+		output.Stamp = link.monitor.TakeStamp(now, len(frame))
 	}
 	if output.IsFromPort && packet.GetDestination(frame).IsMulticast() && len(rack.ports.byVNI[output.VNI]) > 1 {
 		bridge.dateFrame(now, rack, link, &output)
@@ -111,7 +117,7 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 		link.reviews.add(now, output.VNI, frame)
 	}
 	bridge.host.Migrator.retainCopy(now, rack, link, &output)
-	bridge.host.sendPacket(link, &output)
+	bridge.host.sendOnChannel(channel, link, &output)
 	return link
 }
 

@@ -132,5 +132,5 @@ func (host *Host) handleIdleQuery(now fabric.Instant, rack *rack, source *link, 
 		// A timeout would withdraw only the version that the switch has, and the deletion withdraws every earlier one.
 		reply.IdleQuery.IsConfirmed = reply.IdleQuery.IsConfirmed && !rack.vms.isDeletionPending(key)
 	}
-	host.sendPacket(source, &reply)
+	host.sendOnChannel(host.announcer.selectChannel(now, !reply.IdleQuery.IsAbsent), source, &reply)
 }

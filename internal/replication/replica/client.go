@@ -8,6 +8,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -75,6 +76,7 @@ type Client struct {
 	// isLearning follows StartLearning.
 	isLearning bool
 	pending    pendingTable
+	changeRate node.RateMeter
 	left       leftTables
 	lookups    lookups
 	collection collection

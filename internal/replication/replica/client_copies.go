@@ -23,6 +23,9 @@ func (c *Client) addPending(imported *Import, record *fabric.Address, pendingFee
 	}
 }
 
+// GetChangeRate returns the number of changes a second that the feeds have lately streamed into complete imports.
+func (c *Client) GetChangeRate(now fabric.Instant) int { return c.changeRate.GetRate(now) }
+
 // revokeSlowestFeeds replaces every pending change of the feeds that owe the oldest one by an offer.
 func (c *Client) revokeSlowestFeeds() {
 	var slowest feedMask

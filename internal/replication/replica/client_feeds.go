@@ -428,6 +428,7 @@ func (f *Feed) receiveChanges(now fabric.Instant, records []fabric.Address) {
 			f.stageAddresses(imported.staging, records[index:index+1])
 		}
 		if imported.isComplete && f.mergeAddress(now, imported, record, false) {
+			c.changeRate.Add(now, 1)
 			c.addPending(imported, record, imported.subscribed&^f.bit)
 			c.limitImport(now, imported)
 		} else if !c.isBehind(imported) {

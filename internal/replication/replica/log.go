@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -19,6 +20,8 @@ type changeLog struct {
 	// entries has a power of two of elements.
 	entries      []change
 	first, count uint64
+	// rate counts the changes that switches are sent.
+	rate node.RateMeter
 }
 
 type change struct {
@@ -96,3 +99,6 @@ func (s *Server) ListChanges(key fabric.Key) iter.Seq2[fabric.Address, fabric.Ti
 
 // CountChanges returns the number of changes that were ever logged.
 func (s *Server) CountChanges() uint64 { return s.log.count }
+
+// GetChangeRate returns the number of changes a second that have lately been logged for the switches.
+func (s *Server) GetChangeRate(now fabric.Instant) int { return s.log.rate.GetRate(now) }

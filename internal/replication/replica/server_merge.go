@@ -23,6 +23,9 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 		added.serial = serial{s.incarnation, s.ownCount}
 		s.ownCount++
 	}
+	if !added.isMeshOnly {
+		s.log.rate.Add(now, 1)
+	}
 	added.appliedAt = s.host.ReadClock(now)
 	s.log.add(segment, added, s.config.Parameters.LogSize)
 	return true

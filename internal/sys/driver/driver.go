@@ -49,6 +49,8 @@ const noDescriptor = -1
 type Driver struct {
 	// Prefetcher, if set before Run, is given the datagrams that arrive together.
 	Prefetcher node.DatagramPrefetcher
+	// Batcher, if set before Run, tells how long input may wait on a contended host.
+	Batcher node.InputBatcher
 
 	local   fabric.Endpoint
 	machine node.Machine

@@ -77,9 +77,7 @@ func (driver *Driver) runUntilIdle() error {
 	driver.counters.wakeUps.Add(1)
 	now := Now()
 	driver.pressure.RecordWakeUp(now, loop.armedDeadline)
-	if driver.pacing.isSampleDue(now, loop.deadline) {
-		driver.pacing.addSample(now, driver.GetRunQueueDepth(now))
-	}
+	driver.updatePacing(now)
 	for yieldedAt := now; !driver.isStopRequested.Load(); {
 		if err := driver.runIteration(now); err != nil {
 			return err

@@ -17,7 +17,7 @@ func TestPacingFollowsOnlyASustainedRunQueue(t *testing.T) {
 		}
 		return p.limitDeadline(now, now.Add(time.Second)).Sub(now)
 	}
-	if p.isSampleDue(now, now) || !p.isSampleDue(now, now.Add(-minSampledLateness)) {
+	if p.isSampleDue(now, now, false) || !p.isSampleDue(now, now.Add(-minSampledLateness), false) {
 		t.Error("expected a sample after a late wake-up only")
 	}
 	for index, step := range []struct {
@@ -36,7 +36,7 @@ func TestLoopReadsInputWhilePacingStartsAndEnds(t *testing.T) {
 	startDriver(t, driver, &scriptedMachine{onDatagram: func(node.Channel, fabric.Endpoint, []byte) { received <- struct{}{} }})
 	socket, _ := listenUDP(t)
 	for _, isActive := range []bool{true, true, false, true, false} {
-		runOnLoop(t, driver, func() { driver.pacing.isActive = isActive })
+		runOnLoop(t, driver, func() { driver.pacing.isOverloaded = isActive })
 		_, err := socket.WriteToUDPAddrPort([]byte{1}, driver.local.AddrPort())
 		requireNoError(t, err)
 		receiveValue(t, received)
