@@ -79,9 +79,6 @@ func releaseMemoryAfterGrowth() {
 	var retainedAfterRelease atomic.Uint64
 	timer := time.AfterFunc(releaseDelay+rand.N(releaseJitter), func() {
 		debug.FreeOSMemory()
-		if os.Getenv("THP") != "" {
-			collapseHeap()
-		}
 		retainedAfterRelease.Store(getRetainedBytes())
 	})
 	notifyAfterEachCollection(func() {

@@ -22,8 +22,8 @@ const (
 	coldSwitchCount = 24
 	// evictionSize exceeds the last-level cache.
 	evictionSize = 128 << 20
-	// standbyRatio is the number of an active feed's batches in one batch of a standby feed.
-	standbyRatio = 12
+	// One batch of a standby feed holds up to maxStandbyRatio of an active feed's, and up to maxStandbyCount records.
+	maxStandbyRatio, maxStandbyCount = 12, 2048
 )
 
 // generateReferenceTable returns a switch's addresses in the order of a synchronization. The sizes of
@@ -106,7 +106,7 @@ func deliverBatches(b *testing.B, switches []*loadedSwitch, batches [3]*wire.Add
 
 // BenchmarkColdMoves applies one batch of moves to each of several full-size switches, and then evicts
 // the caches and the TLB, as the other processes of a lab do. A switch of the reference fabric gets
-// batches of about 8 at 400 moves/s, and of 64 at 4,000. Two standby feeds repeat each move.
+// batches of about 8 at 400 moves/s, and of 640 at 10,000. Two standby feeds repeat each move.
 func BenchmarkColdMoves(b *testing.B) {
 	records, random := generateReferenceTable(), rand.New(rand.NewPCG(2, 2))
 	switches, eviction := make([]*loadedSwitch, coldSwitchCount), make([]byte, evictionSize)
@@ -115,11 +115,12 @@ func BenchmarkColdMoves(b *testing.B) {
 	}
 	runtime.GC()
 	sequence := fabric.Sequence(1)
-	for _, batchSize := range []int{1, 8, 64} {
+	for _, batchSize := range []int{1, 8, 64, 640} {
 		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			var elapsed time.Duration
+			standbyRatio := min(maxStandbyRatio, maxStandbyCount/batchSize)
 			message, standby := wire.Addresses{Records: make([]fabric.Address, batchSize)}, [2]wire.Addresses{}
 			for step := 0; b.Loop(); step++ {
 				for offset := 0; offset < len(eviction); offset += 64 {

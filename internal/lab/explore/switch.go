@@ -52,6 +52,8 @@ func newSwitchHost(p *process, seed uint64) *switchHost {
 
 func (h *switchHost) FindImport(fabric.VNI) *replica.Import { return h.imported }
 
+func (*switchHost) PrefetchImports([]fabric.Address) {}
+
 func (h *switchHost) ListImports() iter.Seq[*replica.Import] {
 	return func(yield func(*replica.Import) bool) {
 		if h.imported != nil {

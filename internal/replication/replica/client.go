@@ -17,6 +17,8 @@ import (
 type ClientHost interface {
 	// FindImport returns nil unless vni is imported.
 	FindImport(vni fabric.VNI) *Import
+	// PrefetchImports starts to load what the merges of records read of their imports.
+	PrefetchImports(records []fabric.Address)
 	// ListImports yields every import, in any order.
 	ListImports() iter.Seq[*Import]
 	// JoinSegment imports vni by Client.Join, or returns nil if it may not.

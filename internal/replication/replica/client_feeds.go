@@ -500,10 +500,10 @@ func (imported *Import) getReceivingTable() *table.Segment {
 // prefetchRecords overlaps the cache misses of records.
 func (f *Feed) prefetchRecords(records []fabric.Address) {
 	var imports [table.PrefetchBatchSize]*Import
+	f.client.host.PrefetchImports(records)
+	f.client.pending.prefetchTail(len(records))
 	for index := range records {
-		if imports[index] = f.client.host.FindImport(records[index].VNI); imports[index] != nil {
-			table.Prefetch(imports[index])
-		}
+		imports[index] = f.client.host.FindImport(records[index].VNI)
 	}
 	var prefetcher table.Prefetcher
 	for index, imported := range imports[:len(records)] {

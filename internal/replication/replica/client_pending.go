@@ -11,6 +11,8 @@ import (
 
 const (
 	minPendingCapacity = 4
+	// changesPerChain keeps pendingTable.byVNI within the cache lines that one batch of changes touches anyway.
+	changesPerChain = 16
 	// hashMultiplier is 2⁶⁴ divided by the golden ratio.
 	hashMultiplier = 0x9e3779b97f4a7c15
 )
@@ -19,8 +21,8 @@ const (
 type pendingChange struct {
 	record             fabric.Address
 	pendingFeeds, sent feedMask
-	// previousByKey and previousByVNI are the former contents of its two slots.
-	previousByKey, previousByVNI pendingPosition
+	// previousByVNI is the former content of its slot of pendingTable.byVNI.
+	previousByVNI pendingPosition
 }
 
 // pendingPosition is an index into pendingTable.changes plus one. Zero is none.
@@ -31,19 +33,34 @@ type pendingPosition uint32
 type pendingTable struct {
 	// changes is about in the order of arrival. Those without an owed feed are deleted when it is full.
 	changes []pendingChange
-	// byKey and byVNI hold the heads of hash chains. Their length is the capacity of changes, a power of two.
-	byKey, byVNI []pendingPosition
+	// byKey has two slots per element of the capacity of changes, a power of two, with linear probing. A slot holds a
+	// position in the bits below len(byKey), and a part of the key's hash above them. So a search reads no other change.
+	byKey []uint32
+	// byVNI holds the heads of hash chains.
+	byVNI []pendingPosition
 	// count is the number of changes with an owed feed.
 	count int
 }
 
-func getSlot(slots []pendingPosition, value uint64) *pendingPosition {
-	index, _ := bits.Mul64(value*hashMultiplier, uint64(len(slots)))
-	return &slots[index]
+func (t *pendingTable) getVNISlot(vni fabric.VNI) *pendingPosition {
+	index, _ := bits.Mul64(uint64(vni)*hashMultiplier, uint64(len(t.byVNI)))
+	return &t.byVNI[index]
 }
 
-func (t *pendingTable) getKeySlot(key fabric.Key) *pendingPosition {
-	return getSlot(t.byKey, uint64(key.MAC)^uint64(key.VNI)<<40)
+// locateKey returns the first index of byKey at which to search for key, and the bits of its slot besides the position.
+func (t *pendingTable) locateKey(key fabric.Key) (index, tag uint32) {
+	high, low := bits.Mul64(uint64(key.MAC)^uint64(key.VNI)<<40, hashMultiplier)
+	hash, mask := (high^low)*hashMultiplier, uint32(len(t.byKey)-1)
+	return uint32(hash>>32) & mask, uint32(hash>>32) &^ mask
+}
+
+// findSlot returns the index of the first slot from index on that has tag or is free, and its position.
+func (t *pendingTable) findSlot(index, tag uint32) (uint32, pendingPosition) {
+	mask := uint32(len(t.byKey) - 1)
+	for slot := t.byKey[index]; slot != 0 && slot&^mask != tag; slot = t.byKey[index] {
+		index = (index + 1) & mask
+	}
+	return index, pendingPosition(t.byKey[index] & mask)
 }
 
 // find returns the change of key, which may have no owed feed, or nil.
@@ -51,12 +68,15 @@ func (t *pendingTable) find(key fabric.Key) *pendingChange {
 	if len(t.changes) == 0 {
 		return nil
 	}
-	for position := *t.getKeySlot(key); position != 0; position = t.changes[position-1].previousByKey {
+	var position pendingPosition
+	for index, tag := t.locateKey(key); ; index = (index + 1) & uint32(len(t.byKey)-1) {
+		if index, position = t.findSlot(index, tag); position == 0 {
+			return nil
+		}
 		if change := &t.changes[position-1]; change.record.Key == key {
 			return change
 		}
 	}
-	return nil
 }
 
 // listChanges yields the changes of vni that have an owed feed. The caller may call settle.
@@ -65,7 +85,7 @@ func (t *pendingTable) listChanges(vni fabric.VNI) iter.Seq[*pendingChange] {
 		if t.count == 0 {
 			return
 		}
-		for position := *getSlot(t.byVNI, uint64(vni)); position != 0; {
+		for position := *t.getVNISlot(vni); position != 0; {
 			change := &t.changes[position-1]
 			if position = change.previousByVNI; change.record.VNI == vni && change.pendingFeeds != 0 && !yield(change) {
 				return
@@ -106,23 +126,27 @@ func (t *pendingTable) replace(record *fabric.Address, pendingFeeds feedMask) {
 		change.record, change.pendingFeeds = *record, pendingFeeds
 		return
 	}
-	if len(t.changes) == len(t.byKey) {
+	if 2*len(t.changes) == len(t.byKey) {
 		t.compact()
 	}
 	t.append(pendingChange{record: *record, pendingFeeds: pendingFeeds})
 }
 
 func (t *pendingTable) append(change pendingChange) {
-	keySlot, vniSlot, position := t.getKeySlot(change.record.Key), getSlot(t.byVNI, uint64(change.record.VNI)), pendingPosition(len(t.changes)+1)
-	change.previousByKey, change.previousByVNI, *keySlot, *vniSlot = *keySlot, *vniSlot, position, position
+	index, tag := t.locateKey(change.record.Key)
+	for t.byKey[index] != 0 {
+		index = (index + 1) & uint32(len(t.byKey)-1)
+	}
+	vniSlot, position := t.getVNISlot(change.record.VNI), pendingPosition(len(t.changes)+1)
+	t.byKey[index], change.previousByVNI, *vniSlot = tag|uint32(position), *vniSlot, position
 	t.changes = append(t.changes, change)
 }
 
 // compact leaves at least half of the capacity free.
 func (t *pendingTable) compact() {
 	previous := t.changes
-	if capacity := max(minPendingCapacity, 2<<bits.Len(uint(t.count))); capacity > len(t.byKey) || capacity < len(t.byKey)/4 {
-		t.changes, t.byKey, t.byVNI = make([]pendingChange, 0, capacity), make([]pendingPosition, capacity), make([]pendingPosition, capacity)
+	if capacity := max(minPendingCapacity, 2<<bits.Len(uint(t.count))); capacity > cap(previous) || capacity < cap(previous)/4 {
+		t.changes, t.byKey, t.byVNI = make([]pendingChange, 0, capacity), make([]uint32, 2*capacity), make([]pendingPosition, 1+capacity/changesPerChain)
 	} else {
 		t.changes = t.changes[:0]
 		clear(t.byKey)
@@ -160,12 +184,22 @@ func (t *pendingTable) prefetchChanges(records []fabric.Address) {
 	if t.count == 0 {
 		return
 	}
+	var indexes, tags [table.PrefetchBatchSize]uint32
 	for index := range records {
-		table.Prefetch(t.getKeySlot(records[index].Key))
+		indexes[index], tags[index] = t.locateKey(records[index].Key)
+		table.Prefetch(&t.byKey[indexes[index]])
 	}
 	for index := range records {
-		if position := *t.getKeySlot(records[index].Key); position != 0 {
+		if _, position := t.findSlot(indexes[index], tags[index]); position != 0 {
 			table.Prefetch(&t.changes[position-1])
 		}
+	}
+}
+
+// prefetchTail starts to load the elements that the next count new changes take.
+func (t *pendingTable) prefetchTail(count int) {
+	free := t.changes[len(t.changes):cap(t.changes)]
+	for index := range min(count, len(free)) {
+		table.Prefetch(&free[index])
 	}
 }
