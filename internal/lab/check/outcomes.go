@@ -53,6 +53,7 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 		}
 	}
 	var samples, exempt moveSamples
+	var creations creationSamples
 	var stages moveStages
 	bySecond := map[int][]float64{}
 	for index, result := range results.moveOutcomes {
@@ -63,7 +64,11 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 			results.addViolation(report.LateMoves, location, "does not point to rack %d or a later location, %v after the move (late switches: %d)",
 				move.rack, result.lateAt.Sub(move.start), result.lateCount)
 		}
-		if move.rack == fabric.NoRack || vm.locationEpochs[position-1].rack == fabric.NoRack {
+		if move.rack == fabric.NoRack {
+			continue
+		}
+		if vm.locationEpochs[position-1].rack == fabric.NoRack {
+			creations.addOutcome(move, &result)
 			continue
 		}
 		isDuringResync := slices.ContainsFunc(resyncs, func(span interval) bool { return span.contains(move.start) })
@@ -88,8 +93,21 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 	}
 	output.MoveTimeline, output.MoveStages = report.NewTimeline(bySecond), stages.summarizeSamples()
 	output.Move = report.NewFigure(samples.all, exempt.all)
+	output.Create = report.NewFigure(creations.all, creations.exempt)
 	output.MoveDuringResync = report.NewFigure(samples.duringResync, exempt.duringResync)
 	output.MoveWithJoin = report.NewFigure(samples.withJoin, exempt.withJoin)
+}
+
+// creationSamples holds the samples of create_ms.
+type creationSamples struct{ all, exempt []float64 }
+
+func (samples *creationSamples) addOutcome(creation *locationEpoch, result *outcome) {
+	if result.exempt != nil {
+		samples.exempt = append(samples.exempt, convertToMilliseconds(result.exemptDelay))
+	}
+	if result.last != nil {
+		samples.all = append(samples.all, convertToMilliseconds(result.lastAt.Sub(creation.start)))
+	}
 }
 
 // moveSamples holds the samples of each figure of moves, in milliseconds.

@@ -24,9 +24,9 @@ func NewDirectory(layout *topology.Topology) *faults.Directory {
 }
 
 // ConvertToCondition returns fault as the nodes' fault hooks apply it. It reports false for kill
-// and pause, which are signals, and for evacuate, which is in Plan.Events.
+// and pause, which are signals, and for evacuate and burst, which are in Plan.Events.
 func (fault *Fault) ConvertToCondition(layout *topology.Topology) (faults.Fault, bool) {
-	if fault.Action == scenario.ActionKill || fault.Action == scenario.ActionPause || fault.Action == scenario.ActionEvacuate {
+	if fault.Action == scenario.ActionKill || fault.Action == scenario.ActionPause || fault.Action.IsLoad() {
 		return faults.Fault{}, false
 	}
 	condition := faults.Fault{

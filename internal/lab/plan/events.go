@@ -73,8 +73,11 @@ func (plan *Plan) addEvents(resolver *Resolver, pinned map[topology.VMID]bool) m
 		generator.scheduleRepeatedly(surge.At, surge.At+surge.For, computeInterval(surge.MovesPerSecond), generator.addMove)
 	}
 	for index := range plan.Faults {
-		if fault := &plan.Faults[index]; fault.Action == scenario.ActionEvacuate {
+		fault := &plan.Faults[index]
+		if fault.Action == scenario.ActionEvacuate {
 			generator.schedule(fault.Start, func() { generator.startEvacuation(fault) })
+		} else if fault.Action == scenario.ActionBurst {
+			generator.scheduleRepeatedly(fault.Start, fault.End, computeInterval(fault.CreationsPerSecond), func() { generator.addBurstCreation(fault) })
 		}
 	}
 	for len(generator.queue) > 0 {
@@ -197,10 +200,25 @@ func (generator *eventGenerator) addCreation() {
 		}
 	}
 	segment := layout.GetSegment(layout.VMs[random.IntN(len(layout.VMs))].VNI)
-	size := &layout.Scenario.Topology
-	if to := generator.drawRack(segment.HomeSite, random.Float64() < size.SiteAffinity, fabric.NoRack); to != fabric.NoRack {
-		plan.CreatedVMs = append(plan.CreatedVMs, topology.VM{VNI: segment.VNI, IsManaged: random.Float64() >= size.UnmanagedVMs})
-		generator.appendEvent(topology.VMID(plan.CountVMs()-1), to)
+	if to := generator.drawRack(segment.HomeSite, random.Float64() < layout.Scenario.Topology.SiteAffinity, fabric.NoRack); to != fabric.NoRack {
+		generator.createVM(segment.VNI, to)
+	}
+}
+
+func (generator *eventGenerator) createVM(vni fabric.VNI, rack fabric.RackID) {
+	plan := generator.plan
+	isManaged := generator.random.Float64() >= plan.Topology.Scenario.Topology.UnmanagedVMs
+	plan.CreatedVMs = append(plan.CreatedVMs, topology.VM{VNI: vni, IsManaged: isManaged})
+	generator.appendEvent(topology.VMID(plan.CountVMs()-1), rack)
+}
+
+// addBurstCreation adds a VM of the tenant segment of burst to one of its racks that is not being evacuated.
+func (generator *eventGenerator) addBurstCreation(burst *Fault) {
+	for range maxDraws {
+		if rack := burst.Racks[generator.random.IntN(len(burst.Racks))]; generator.closedUntil[rack] <= generator.now {
+			generator.createVM(generator.plan.Topology.Segments[burst.Segment].VNI, rack)
+			return
+		}
 	}
 }
 

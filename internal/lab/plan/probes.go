@@ -81,7 +81,7 @@ func (probes *neighborCache) listWindows() []window {
 			end = fault.End + restartProbeTail
 		}
 		switch {
-		case fault.Action == scenario.ActionEvacuate:
+		case fault.Action.IsLoad():
 		case fault.End-fault.Start > maxProbedFault:
 			windows = append(windows, window{index, start, fault.Start + longFaultProbe}, window{index, fault.End - probeLead, end})
 		default:

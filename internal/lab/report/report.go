@@ -22,6 +22,7 @@ type Report struct {
 	MoveDuringResync Distribution          `json:"move_during_resync_ms"`
 	MoveWithJoin     Distribution          `json:"move_with_join_ms"`
 	MoveBlackout     Distribution          `json:"move_blackout_ms"`
+	Create           Distribution          `json:"create_ms"`
 	Withdrawal       Distribution          `json:"withdrawal_ms"`
 	Outage           Distribution          `json:"outage_ms"`
 	BroadcastGap     Distribution          `json:"broadcast_gap_ms"`

@@ -21,7 +21,7 @@ func TestFileHasEveryPublicKey(t *testing.T) {
 	const distribution = "count p50 p99 max"
 	for key, members := range map[string]string{
 		"processes": "switch reflector rack", "addresses": "", "startup_s": "", "faults": "", "exempted": "",
-		"move_ms": distribution, "move_during_resync_ms": distribution, "move_with_join_ms": distribution,
+		"move_ms": distribution, "move_during_resync_ms": distribution, "move_with_join_ms": distribution, "create_ms": distribution,
 		"withdrawal_ms": distribution, "outage_ms": distribution, "broadcast_gap_ms": distribution, "resync_s": distribution,
 		"switch_rss_mb": distribution, "reflector_rss_mb": distribution, "cpu_cores": "", "false_detections": "",
 		"packets": "unicast_sent unicast_delivered unicast_reordered broadcast_sent broadcast_expected broadcast_delivered",

@@ -65,6 +65,9 @@ func (server *controller) injectFault(ctx context.Context, source scenario.Fault
 	if server.refusal != nil {
 		return nil, server.refusal
 	}
+	if source.Action == scenario.ActionBurst {
+		return nil, errors.New("the action burst creates VMs, which only a scenario's plan can do")
+	}
 	validated := scenario.Scenario{Topology: server.lab.Topology.Scenario.Topology, Faults: []scenario.Fault{source}}
 	validated.ApplyDefaults()
 	if err := validated.Validate(); err != nil {

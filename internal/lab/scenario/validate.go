@@ -44,6 +44,7 @@ var (
 		ActionClockSkew:     {[]Role{RoleAny, RoleSwitch, RoleReflector, RoleRack}, []string{"offset"}},
 		ActionDrain:         {[]Role{RoleSwitch}, nil},
 		ActionEvacuate:      {[]Role{RoleRack}, []string{"moves_per_second"}},
+		ActionBurst:         {[]Role{RoleRack}, []string{"creations_per_second", "segment"}},
 		ActionSlowDisk:      {[]Role{RoleReflector}, []string{"delay"}},
 		ActionFullDisk:      {[]Role{RoleReflector}, nil},
 	}
@@ -168,6 +169,7 @@ func (check *validator) checkFault(prefix string, fault *Fault) {
 		{"plane", fault.Plane != ""}, {"one_way", fault.IsOneWay}, {"delay", fault.Delay != 0},
 		{"jitter", fault.Jitter != 0}, {"loss", fault.Loss != 0}, {"reorder", fault.Reorder != 0},
 		{"offset", fault.Offset != 0}, {"moves_per_second", fault.MovesPerSecond != 0},
+		{"creations_per_second", fault.CreationsPerSecond != 0}, {"segment", fault.Segment != 0},
 	} {
 		if extra.isSet && !slices.Contains(rule.extraKeys, extra.key) {
 			check.require(false, prefix+extra.key, "the action %s has no such key", fault.Action)
@@ -179,10 +181,26 @@ func (check *validator) checkFault(prefix string, fault *Fault) {
 	requireRange(check, prefix+"reorder", fault.Reorder, 0, 1)
 	requireRange(check, prefix+"offset", fault.Offset, -20*maxDuration, 20*maxDuration)
 	requireRange(check, prefix+"moves_per_second", fault.MovesPerSecond, 0, maxRate)
+	if fault.Action == ActionBurst {
+		check.checkBurst(prefix, fault)
+	}
 	check.checkTarget(prefix+"target.", &fault.Target, rule.roles)
 	if fault.From != nil {
 		check.checkTarget(prefix+"from.", fault.From, routerRoles)
 	}
+}
+
+// checkBurst keeps the VMs of the topology, the churn and all bursts within maxVMs.
+func (check *validator) checkBurst(prefix string, burst *Fault) {
+	size, load := &check.scenario.Topology, &check.scenario.Load
+	requireRange(check, prefix+"creations_per_second", burst.CreationsPerSecond, 1, maxRate)
+	requireRange(check, prefix+"segment", burst.Segment, 0, size.Segments-1)
+	vmCount := float64(size.VMs) + load.ChurnPerSecond*load.Duration.Seconds()
+	for _, fault := range check.scenario.Faults {
+		duration := min(cmp.Or(fault.For, load.Duration), load.Duration-fault.At)
+		vmCount += fault.CreationsPerSecond * duration.Seconds() * float64(max(1, fault.Repeat))
+	}
+	check.require(vmCount <= maxVMs, prefix+"creations_per_second", "%.0f VMs exceed the limit of %d in one run", vmCount, maxVMs)
 }
 
 func (check *validator) checkTarget(prefix string, target *Target, roles []Role) {
