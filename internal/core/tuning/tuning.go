@@ -16,7 +16,7 @@ const (
 
 // Parameters is shared by pointer, and may change between two calls of a state machine.
 type Parameters struct {
-	// LogSize is the number of changes that a reflector keeps for its peers' cursors.
+	// LogSize is the least number of changes that a reflector keeps for its peers' cursors. It keeps more while they are recent.
 	LogSize int
 	// ProgressSpacing is the number of logged changes after which a peer is sent its cursor.
 	ProgressSpacing int

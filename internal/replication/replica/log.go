@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
@@ -10,16 +11,25 @@ import (
 )
 
 const (
-	minLogCapacity = 16
+	// The log grows and shrinks by chunks of logChunkSize changes, so it is never copied.
+	logChunkSize = 64
+	// Beyond LogSize it holds the changes of logRetention, up to maxLogFactor times LogSize and to the table's size over
+	// tableSizeDivisor. A longer replay would cost more than a reconciliation.
+	logRetention                   = time.Minute
+	maxLogFactor, tableSizeDivisor = 16, 4
 	// maxRewindCount bounds the changes of one tenant segment that are tried against a peer's digests.
 	maxRewindCount = 1024
 )
 
 // changeLog holds a Server's latest changes, those in [first, count). Every peer has a cursor into it.
 type changeLog struct {
-	// entries has a power of two of elements.
-	entries      []change
+	// chunks starts with the one that holds first.
+	chunks       []*[logChunkSize]change
 	first, count uint64
+	// firstChunk is the number of chunks that have been dropped.
+	firstChunk uint64
+	// tableSize is the number of records of all tenant segments, as of the count sizedCount.
+	tableSize, sizedCount uint64
 	// rate counts the changes that switches are sent.
 	rate node.RateMeter
 }
@@ -42,17 +52,31 @@ type change struct {
 	previousCount uint64
 }
 
-func (l *changeLog) get(index uint64) *change { return &l.entries[index&uint64(len(l.entries)-1)] }
+func (l *changeLog) get(index uint64) *change {
+	return &l.chunks[index/logChunkSize-l.firstChunk][index%logChunkSize]
+}
 
-func (l *changeLog) add(s *serverSegment, added change, limit int) {
-	if l.count-l.first >= uint64(limit) {
-		l.first = l.count + 1 - uint64(limit)
-	} else if l.count-l.first == uint64(len(l.entries)) {
-		grown := changeLog{entries: make([]change, max(2*len(l.entries), minLogCapacity))}
-		for index := l.first; index < l.count; index++ {
-			*grown.get(index) = *l.get(index)
+// trimLog makes room for one change at fabric time now.
+func (s *Server) trimLog(now fabric.Timestamp) {
+	l, minSize := &s.log, uint64(s.config.Parameters.LogSize)
+	if l.count-l.first >= minSize && l.count-l.sizedCount >= minSize/2 {
+		l.tableSize, l.sizedCount = 0, l.count
+		for segment := range s.segments.Values() {
+			l.tableSize += uint64(segment.CountRecords())
 		}
-		l.entries = grown.entries
+	}
+	maxSize, oldest := min(l.tableSize/tableSizeDivisor, maxLogFactor*minSize), now.Add(-logRetention)
+	for size := l.count - l.first; size >= minSize && (size >= maxSize || l.get(l.first).appliedAt < oldest); size-- {
+		l.first++
+	}
+	for ; l.firstChunk < l.first/logChunkSize; l.firstChunk++ {
+		l.chunks[0], l.chunks = nil, l.chunks[1:]
+	}
+}
+
+func (l *changeLog) add(s *serverSegment, added change) {
+	if l.count/logChunkSize-l.firstChunk == uint64(len(l.chunks)) {
+		l.chunks = append(l.chunks, new([logChunkSize]change))
 	}
 	added.ordinal, added.previousCount = s.ordinal, s.changeCount
 	*l.get(l.count) = added

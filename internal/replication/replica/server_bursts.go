@@ -14,6 +14,9 @@ const (
 	quietTimeDivisor = 24
 	// The share of a tenant segment or rack in the rate and burst of creations is one over these.
 	segmentShareDivisor, rackShareDivisor = 8, 4
+	// The tenant segments beyond their share have tenantBurstFactor times the rate and burst, together. Their records
+	// are cheap: they share the cache lines of one table, and cause few joins.
+	tenantBurstFactor = 5
 )
 
 // unloggedChanges counts the new records that came too fast for the log.
@@ -32,6 +35,7 @@ type unloggedChanges struct {
 	quietCount, sampledCount uint64
 	sampledAt                fabric.Instant
 	creations, copies        fabric.TokenBucket
+	tenantBursts             fabric.TokenBucket
 	byRack                   table.Index[fabric.RackID, rackCreations]
 }
 
@@ -48,8 +52,8 @@ func chargeBucket(now fabric.Instant, bucket *fabric.TokenBucket, interval, burs
 	return fullAt.Sub(now) <= burstTime
 }
 
-// admitCreation reports whether the new record of rack in segment is logged. A tenant segment or rack beyond its
-// share gets only the first half of the common burst, so it cannot exhaust the bucket for the others.
+// admitCreation reports whether the new record of rack in segment is logged. A tenant segment beyond its share has
+// another bucket, and a rack beyond its share only the first half of the common one. So neither exhausts it for the others.
 func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack fabric.RackID, isBulk bool) bool {
 	u, parameters := &s.unlogged, s.config.Parameters
 	burstTime, maxDebt := parameters.CreationBurstTime, parameters.OfferQuietTime
@@ -63,9 +67,13 @@ func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack 
 	}
 	// A logged record costs one delivery per peer.
 	interval := time.Second / time.Duration(parameters.CreationRate*max(1, parameters.CreationPeerCount/max(1, len(s.peers))))
-	isWithinShare := chargeBucket(now, &segment.creations, segmentShareDivisor*interval, burstTime, maxDebt) &&
-		chargeBucket(now, &buckets.share, rackShareDivisor*interval, burstTime, maxDebt)
-	if !isWithinShare && !s.isOverloaded(now) {
+	isTenantBurst := !chargeBucket(now, &segment.creations, segmentShareDivisor*interval, burstTime, maxDebt)
+	isRackBurst := !isTenantBurst && !chargeBucket(now, &buckets.share, rackShareDivisor*interval, burstTime, maxDebt)
+	switch {
+	case s.isOverloaded(now):
+	case isTenantBurst:
+		return chargeBucket(now, &u.tenantBursts, interval/tenantBurstFactor, burstTime, maxDebt)
+	case isRackBurst:
 		return chargeBucket(now, &u.creations, interval, burstTime/2, min(maxDebt, burstTime/4))
 	}
 	if chargeBucket(now, &u.creations, interval, burstTime, maxDebt) {

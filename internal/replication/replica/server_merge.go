@@ -27,7 +27,8 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 		s.log.rate.Add(now, 1)
 	}
 	added.appliedAt = s.host.ReadClock(now)
-	s.log.add(segment, added, s.config.Parameters.LogSize)
+	s.trimLog(added.appliedAt)
+	s.log.add(segment, added)
 	return true
 }
 
