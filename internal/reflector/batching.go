@@ -25,7 +25,7 @@ func (r *Reflector) GetInputDelay(now fabric.Instant) node.InputDelay {
 	return node.InputDelay{Duration: inputDelay, IsTotal: true}
 }
 
-// scalePause returns the pause of a feed at changeRate changes a second.
-func scalePause(pause time.Duration, changeRate int) time.Duration {
-	return pause * time.Duration(min(max(changeRate, batchedChangeRate), maxPauseFactor*batchedChangeRate)) / batchedChangeRate
+// extendPause returns what changeRate changes a second add to the pause of a feed.
+func extendPause(pause time.Duration, changeRate int) time.Duration {
+	return pause * time.Duration(min(max(changeRate, batchedChangeRate), maxPauseFactor*batchedChangeRate)-batchedChangeRate) / batchedChangeRate
 }

@@ -63,7 +63,12 @@ func TestBurstOfOneTenantOrRackDelaysNoOther(t *testing.T) {
 	for name, test := range map[string]struct {
 		segmentCount, rackCount int
 		otherRack               fabric.RackID
-	}{"one tenant segment in the same racks": {1, 10, 10}, "one rack": {50, 1, 11}} {
+		minCount, maxCount      int
+	}{
+		// A tenant segment has its share, and five times the rate. That refills during the first two batches.
+		"one tenant segment in the same racks": {1, 10, 10, 5 * loggedBurstSize, 2 * burstBatchSize},
+		"one rack":                             {50, 1, 11, 0, loggedBurstSize + 1},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newBurstFixture(t)
 			f.send(f.second, newJoin(1, otherVNI))
@@ -71,8 +76,8 @@ func TestBurstOfOneTenantOrRackDelaysNoOther(t *testing.T) {
 				f.send(f.first, newBurstBatch(batchIndex, 1, test.segmentCount, test.rackCount))
 			}
 			burstCount := len(f.second.Addresses)
-			if burstCount > loggedBurstSize+1 {
-				t.Errorf("a subscriber was streamed %d addresses of the burst, expected at most %d", burstCount, loggedBurstSize+1)
+			if burstCount < test.minCount || burstCount > test.maxCount {
+				t.Errorf("a subscriber was streamed %d addresses of the burst, expected %d to %d", burstCount, test.minCount, test.maxCount)
 			}
 			f.send(f.first, newUpdate(newAddress(otherVNI, 1, test.otherRack, 1), newAddress(otherVNI, 2, test.otherRack, 1), newAddress(otherVNI, 3, test.otherRack, 1)), newJoin(otherVNI))
 			if count := len(f.second.Addresses) - burstCount; count != 3 {
@@ -97,7 +102,7 @@ func TestEndedBurstIsOfferedDuringAnother(t *testing.T) {
 			}
 		}
 	}
-	f.send(f.first, newBurstBatch(0, shortVNI, 1, 1))
+	f.send(f.first, newBurstBatch(0, shortVNI, 1, 1), newBurstBatch(1, shortVNI, 1, 1))
 	for batchIndex := range burstBatchCount {
 		f.send(f.first, newBurstBatch(batchIndex, longVNI, 1, 1))
 		f.RunFor(batchInterval)

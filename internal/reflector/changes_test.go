@@ -78,3 +78,23 @@ func TestCursorBehindTheLogGetsAnOffer(t *testing.T) {
 		t.Errorf("the offers are %v, expected %v", offered, expected)
 	}
 }
+
+func TestLogOutlastsItsSizeWhileAReplayIsCheaperThanTheTable(t *testing.T) {
+	const logSize, tableSize = 16, 400
+	for missedCount, isReplayed := range map[int]bool{4 * logSize: true, tableSize / 2: false} {
+		f, initial, missed := newFixture(t), newUpdate(), newUpdate()
+		f.reflector.parameters.LogSize = logSize
+		for index := range tableSize {
+			initial.Records = append(initial.Records, newAddress(1, index, 1, 1))
+		}
+		for index := range missedCount {
+			missed.Records = append(missed.Records, newAddress(1, index, 1, 2))
+		}
+		f.send(f.first, initial)
+		cursor := f.disconnectSecondSwitch()
+		f.send(f.first, missed)
+		if offered := f.resumeSecondSwitch(cursor); (len(offered) == 0) != isReplayed || slices.Equal(f.second.Addresses, missed.Records) != isReplayed {
+			t.Errorf("after %d missed changes the switch received %d and the offers %v; expected a replay: %t", missedCount, len(f.second.Addresses), offered, isReplayed)
+		}
+	}
+}

@@ -34,6 +34,10 @@ func (d *redirection) addFormerRack(rack fabric.RackID) {
 // flushFormerRacks sends the pending changes towards the former racks, whatever the pauses.
 func (f *feed) flushFormerRacks(now fabric.Instant) {
 	d := &f.redirection
+	if f.reflector.server.GetChangeRate(now) >= batchedChangeRate {
+		// The budget would cover too few of the moves to be worth its wake-ups.
+		d.formerRacks = d.formerRacks[:0]
+	}
 	for _, rack := range d.formerRacks {
 		remainder, hasToken := d.budget.Take(now, redirectionRate, redirectionBurst)
 		if !hasToken {

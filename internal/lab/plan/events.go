@@ -76,7 +76,8 @@ func (plan *Plan) addEvents(resolver *Resolver, pinned map[topology.VMID]bool) m
 		fault := &plan.Faults[index]
 		if fault.Action == scenario.ActionEvacuate {
 			generator.schedule(fault.Start, func() { generator.startEvacuation(fault) })
-		} else if fault.Action == scenario.ActionBurst {
+		}
+		if fault.Action == scenario.ActionBurst {
 			generator.scheduleRepeatedly(fault.Start, fault.End, computeInterval(fault.CreationsPerSecond), func() { generator.addBurstCreation(fault) })
 		}
 	}

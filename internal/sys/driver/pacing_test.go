@@ -42,3 +42,47 @@ func TestLoopReadsInputWhilePacingStartsAndEnds(t *testing.T) {
 		receiveValue(t, received)
 	}
 }
+
+func TestBatchingNeedsAContendedHost(t *testing.T) {
+	var p pacing
+	now, delay := fabric.Instant(time.Minute), node.InputDelay{Duration: 5 * time.Millisecond}
+	if p.isSampleDue(now, now, false) || !p.isSampleDue(now, now, true) {
+		t.Error("expected a sample only for a machine with an input delay")
+	}
+	for index, step := range []struct {
+		elapsed  time.Duration
+		depth    int
+		expected wakeUpSources
+	}{{0, contendedDepth - 1, allSources}, {time.Second, contendedDepth, allButStreams}, {time.Second, 0, allButStreams}, {contentionLifetime, 0, allSources}} {
+		now = now.Add(step.elapsed)
+		p.addSample(now, step.depth)
+		if p.setInputDelay(now, delay); p.getSources() != step.expected {
+			t.Errorf("step %d: the sources of wake-ups are %d, expected %d", index, p.getSources(), step.expected)
+		}
+	}
+}
+
+// constantBatcher always has the same input delay.
+type constantBatcher node.InputDelay
+
+func (batcher constantBatcher) GetInputDelay(fabric.Instant) node.InputDelay {
+	return node.InputDelay(batcher)
+}
+
+func TestDatagramsAndTasksWakeALoopThatBatchesItsStreams(t *testing.T) {
+	received := make(chan struct{}, 1)
+	driver := openDriver(t)
+	driver.Batcher, driver.pacing.contendedAt = constantBatcher{Duration: time.Hour}, Now().Add(time.Hour)
+	driver.pacing.sampledAt = driver.pacing.contendedAt
+	startDriver(t, driver, &scriptedMachine{onDatagram: func(node.Channel, fabric.Endpoint, []byte) { received <- struct{}{} }})
+	socket, _ := listenUDP(t)
+	for range 20 {
+		var sources wakeUpSources
+		if runOnLoop(t, driver, func() { sources = driver.pacing.getSources() }); sources != allButStreams {
+			t.Fatalf("the sources of wake-ups are %d, expected %d", sources, allButStreams)
+		}
+		_, err := socket.WriteToUDPAddrPort([]byte{1}, driver.local.AddrPort())
+		requireNoError(t, err)
+		receiveValue(t, received)
+	}
+}
