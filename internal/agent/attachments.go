@@ -191,6 +191,7 @@ func (agent *Agent) forgetAttachment(name api.VMName) {
 func (agent *Agent) watchDevice(attached *attachment, device Device) {
 	attached.watched = device
 	if err := device.Watch(driver.DeviceReader{
+		VNI:         attached.origin.VNI,
 		HandleFrame: func(now, sentAfter fabric.Instant, frame []byte) { agent.handleFrame(now, sentAfter, attached, frame) },
 		HandleError: func(err error) { agent.failVM(attached, err.Error()) },
 	}); err != nil {

@@ -77,3 +77,7 @@ func (device tapDevice) Close() {
 }
 
 func (device tapDevice) Unwatch() { device.driver.UnwatchDevice(device.Descriptor) }
+
+func (device tapDevice) WriteFrame(frame []byte) error {
+	return device.driver.WriteDevice(device.Descriptor, frame)
+}

@@ -124,6 +124,7 @@ func (migrator LocalMigrator) watchStandby(attached *attachment, added *standby)
 		return api.Errorf(api.CodeWrongState, "the VM has failed: %s", attached.failure)
 	}
 	err := added.device.Watch(driver.DeviceReader{
+		VNI:         attached.origin.VNI,
 		HandleFrame: func(_, sentAfter fabric.Instant, frame []byte) { migrator.holdFrame(attached, added, sentAfter, frame) },
 		// The next check of the devices ends the migration.
 		HandleError: func(error) {},

@@ -109,16 +109,7 @@ func appendIPv4Header(buffer []byte, protocol uint8, source, destination fabric.
 }
 
 // computeChecksum returns the Internet checksum (RFC 1071) of sum and data.
-func computeChecksum(sum uint32, data []byte) uint16 {
-	for ; len(data) >= 2; data = data[2:] {
-		sum += uint32(binary.BigEndian.Uint16(data))
-	}
-	if len(data) == 1 {
-		sum += uint32(data[0]) << 8
-	}
-	sum = sum>>16 + sum&0xffff
-	return ^uint16(sum>>16 + sum)
-}
+func computeChecksum(sum uint32, data []byte) uint16 { return ^sumWords(sum, data) }
 
 // DecodeUDP parses a frame that holds a whole UDP datagram. The payload aliases frame. It verifies
 // no checksum.

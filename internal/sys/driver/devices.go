@@ -6,16 +6,20 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
 )
 
 const (
 	// firstDeviceToken plus a descriptor is the epoll token of a watched device.
 	firstDeviceToken uint64 = 1 << 62
-	maxFramesPerPoll        = 64
+	// The backlogged devices of one tenant segment share maxReadsPerPoll, and each read may stand for framesPerRead frames.
+	maxReadsPerPoll, framesPerRead = 64, 8
 )
 
 // DeviceReader receives the input of a watched device, on the loop.
 type DeviceReader struct {
+	// VNI is the tenant segment of the device.
+	VNI fabric.VNI
 	// HandleFrame gets a frame that is valid only during the call. It reached the device after sentAfter,
 	// which is long ago if the process has been paused.
 	HandleFrame func(now, sentAfter fabric.Instant, frame []byte)
@@ -26,44 +30,102 @@ type DeviceReader struct {
 	backlogSince fabric.Instant
 }
 
+// deviceTable holds the TAP devices, whose frames start with a virtio_net_hdr.
+type deviceTable struct {
+	readers map[int]*DeviceReader
+	// backlogCounts has the number of readers with a backlogSince.
+	backlogCounts map[fabric.VNI]int
+	// output holds the frames that wait for outputDescriptor.
+	output           packet.Coalescer
+	outputDescriptor int
+}
+
+func (table *deviceTable) setBacklog(reader *DeviceReader, since fabric.Instant) {
+	switch {
+	case reader.backlogSince == 0 && since != 0:
+		table.backlogCounts[reader.VNI]++
+	case reader.backlogSince != 0 && since == 0:
+		if table.backlogCounts[reader.VNI]--; table.backlogCounts[reader.VNI] == 0 {
+			delete(table.backlogCounts, reader.VNI)
+		}
+	}
+	reader.backlogSince = since
+}
+
 // WatchDevice reads frames from a non-blocking descriptor, which the caller keeps open until
 // UnwatchDevice or shutdown. Both methods may be called only from the loop.
 func (driver *Driver) WatchDevice(descriptor int, reader DeviceReader) error {
 	if err := driver.controlPoller(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN, firstDeviceToken+uint64(descriptor)); err != nil {
 		return err
 	}
-	if driver.devices == nil {
-		driver.devices = map[int]*DeviceReader{}
+	table := &driver.devices
+	if table.readers == nil {
+		table.readers, table.backlogCounts = map[int]*DeviceReader{}, map[fabric.VNI]int{}
 	}
-	driver.devices[descriptor] = &reader
+	table.readers[descriptor] = &reader
 	return nil
 }
 
 // UnwatchDevice ignores a descriptor that is not watched.
 func (driver *Driver) UnwatchDevice(descriptor int) {
-	if _, isWatched := driver.devices[descriptor]; isWatched {
-		delete(driver.devices, descriptor)
+	driver.flushDeviceOutput()
+	if reader := driver.devices.readers[descriptor]; reader != nil {
+		driver.devices.setBacklog(reader, 0)
+		delete(driver.devices.readers, descriptor)
 		_ = driver.controlPoller(unix.EPOLL_CTL_DEL, descriptor, 0, 0) // It is registered and open.
 	}
 }
 
 func (driver *Driver) readDevice(descriptor int) {
-	reader, isWatched := driver.devices[descriptor]
-	if !isWatched {
+	table := &driver.devices
+	reader := table.readers[descriptor]
+	if reader == nil {
 		return
 	}
 	buffer, sentAfter := driver.receiver.getSlot(0), cmp.Or(reader.backlogSince, driver.loop.completePollAt)
-	reader.backlogSince = 0
-	for range maxFramesPerPoll {
-		count, errno := readFrame(descriptor, buffer)
+	readLimit := max(1, maxReadsPerPoll/max(1, table.backlogCounts[reader.VNI]))
+	for readCount, frameCount := 0, 0; readCount < readLimit && frameCount < readLimit*framesPerRead; readCount++ {
+		size, errno := transferFrame(unix.SYS_READ, descriptor, buffer)
 		if errno != 0 {
-			if errno != unix.EAGAIN {
+			if table.setBacklog(reader, 0); errno != unix.EAGAIN {
 				driver.UnwatchDevice(descriptor)
 				reader.HandleError(errno)
 			}
 			return
 		}
-		reader.HandleFrame(Now(), sentAfter, buffer[:count])
+		now := Now()
+		count := packet.SplitOffloaded(buffer[:size], func(frame []byte) { reader.HandleFrame(now, sentAfter, frame) })
+		if frameCount += count; count == 0 {
+			driver.counters.receiveErrors.Add(1)
+		}
 	}
-	driver.loop.hasPendingWork, reader.backlogSince = true, sentAfter
+	driver.loop.hasPendingWork = true
+	table.setBacklog(reader, sentAfter)
+}
+
+// WriteDevice passes frame to the device of descriptor, from the loop. A TCP segment waits for the following ones, at
+// most until the end of the next task or Advance, and its failure is then counted as a send error.
+func (driver *Driver) WriteDevice(descriptor int, frame []byte) error {
+	table := &driver.devices
+	if table.outputDescriptor != descriptor || !table.output.AddFrame(frame) {
+		driver.flushDeviceOutput()
+		table.outputDescriptor = descriptor
+		table.output.AddFrame(frame)
+	}
+	if table.output.IsOpen() {
+		return nil
+	}
+	if _, errno := transferFrame(unix.SYS_WRITE, descriptor, table.output.TakeFrame()); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func (driver *Driver) flushDeviceOutput() {
+	table := &driver.devices
+	if count := table.output.Count(); count > 0 {
+		if _, errno := transferFrame(unix.SYS_WRITE, table.outputDescriptor, table.output.TakeFrame()); errno != 0 {
+			driver.counters.sendErrors.Add(uint64(count))
+		}
+	}
 }

@@ -72,7 +72,7 @@ type Driver struct {
 	statistics statistics
 	pressure   *pressure.Estimator
 	pacing     pacing
-	devices    map[int]*DeviceReader
+	devices    deviceTable
 
 	isStopRequested atomic.Bool
 	// mutex guards the fields below, and keeps descriptors open while other goroutines use them.
@@ -193,6 +193,8 @@ func (driver *Driver) runTasks() {
 		driver.mutex.Unlock()
 		// A task can judge a path as a frame does, so it too follows the acknowledgements that have arrived.
 		next.run(driver.drainLiveness())
+		// The caller may now pause a guest or close its device, so no frame for that still waits.
+		driver.flushDeviceOutput()
 		next.result <- nil
 	}
 }

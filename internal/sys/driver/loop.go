@@ -131,6 +131,7 @@ func (driver *Driver) runIteration(startedAt fabric.Instant) error {
 func (driver *Driver) advanceMachine(now fabric.Instant) {
 	driver.streams.hasDrainedBacklog = false
 	driver.loop.deadline = driver.machine.Advance(now)
+	driver.flushDeviceOutput()
 	driver.flushDatagrams()
 	driver.flushStreams()
 }

@@ -71,8 +71,9 @@ func readStream(socket int, buffer []byte) (int, unix.Errno) {
 	return int(count), errno
 }
 
-func readFrame(device int, buffer []byte) (int, unix.Errno) {
-	count, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(device), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+// transferFrame calls read or write.
+func transferFrame(trap uintptr, device int, buffer []byte) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall(trap, uintptr(device), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
 	return int(count), errno
 }
 

@@ -45,11 +45,24 @@ func (device *Device) HandOver() {
 			return
 		}
 		defer connection.Close()
-		defer device.Close()
-		if listener.Close(); checkPeerUser(connection) == nil {
-			_, _, _ = connection.WriteMsgUnix([]byte{0}, unix.UnixRights(device.Descriptor), nil)
+		if listener.Close(); sendDescriptor(connection, device.Descriptor) == nil {
+			device.closeDescriptors()
+		} else {
+			device.Close()
 		}
 	}()
+}
+
+// sendDescriptor waits for the destination's first byte, by which that declares that it reads a virtio_net_hdr.
+func sendDescriptor(connection *net.UnixConn, descriptor int) error {
+	err := errors.Join(checkPeerUser(connection), connection.SetDeadline(time.Now().Add(HandoverTimeout/2)))
+	if err == nil {
+		_, err = connection.Read(make([]byte, 1))
+	}
+	if err == nil {
+		_, _, err = connection.WriteMsgUnix([]byte{0}, unix.UnixRights(descriptor), nil)
+	}
+	return err
 }
 
 // receiveDescriptor takes the TAP device name from a HandOver in the thread's network namespace.
@@ -62,6 +75,8 @@ func receiveDescriptor(name string) (descriptor int, err error) {
 	if err := errors.Join(checkPeerUser(connection), connection.SetDeadline(time.Now().Add(HandoverTimeout))); err != nil {
 		return 0, err
 	}
+	// A failure shows in the read.
+	_, _ = connection.Write([]byte{0})
 	control := make([]byte, unix.CmsgLen(4))
 	_, controlLength, _, _, err := connection.ReadMsgUnix(make([]byte, 1), control)
 	if err != nil {
@@ -79,6 +94,11 @@ func receiveDescriptor(name string) (descriptor int, err error) {
 	var request unix.Ifreq
 	if err := unix.IoctlIfreq(descriptors[0], unix.TUNGETIFF, &request); err != nil || request.Name() != name {
 		return 0, errors.Join(ErrOtherDevice, err, unix.Close(descriptors[0]))
+	}
+	if request.Uint16()&unix.IFF_VNET_HDR == 0 {
+		// An open device cannot gain the header. The source has closed its descriptor when the connection ends.
+		_, _ = connection.Read(make([]byte, 1))
+		return 0, errors.Join(errors.New("the descriptor has no virtio_net_hdr"), unix.Close(descriptors[0]))
 	}
 	return descriptors[0], nil
 }

@@ -9,12 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
 )
 
 // Device is an open TAP device. Its interface has carrier until Close, Release, Revert or HandOver, which each end
-// its use. Only WriteFrame may run concurrently with another method.
+// its use.
 type Device struct {
-	// Descriptor is non-blocking. Each read or write is one Ethernet frame.
+	// Descriptor is non-blocking. Each read or write is a virtio_net_hdr and one frame, which may need segmentation.
 	Descriptor int
 	Identity   Identity
 	location   Location
@@ -76,7 +77,22 @@ func (device *Device) openTAP() error {
 	return err
 }
 
-func (device *Device) openDescriptor() (err error) {
+// offloads lets the kernel pass a guest's TCP output unsplit, and without checksums.
+const offloads = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6 | unix.TUN_F_TSO_ECN
+
+func (device *Device) openDescriptor() error {
+	if err := device.takeDescriptor(); err != nil {
+		return err
+	}
+	// A persistent device keeps the header size of its previous user.
+	err := errors.Join(unix.IoctlSetPointerInt(device.Descriptor, unix.TUNSETVNETHDRSZ, packet.OffloadHeaderSize), unix.IoctlSetInt(device.Descriptor, unix.TUNSETOFFLOAD, offloads))
+	if err != nil {
+		return errors.Join(fmt.Errorf("enable offloads: %w", err), unix.Close(device.Descriptor))
+	}
+	return nil
+}
+
+func (device *Device) takeDescriptor() (err error) {
 	if device.Descriptor, err = receiveDescriptor(device.name); err == nil {
 		device.wasHandedOver = true
 		return nil
@@ -95,7 +111,7 @@ func attachDescriptor(name string) (int, error) {
 	if err != nil {
 		return 0, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
-	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
+	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
 		return 0, errors.Join(err, unix.Close(descriptor))
 	}
@@ -106,15 +122,6 @@ func attachDescriptor(name string) (int, error) {
 func getHardwareAddress(request *unix.Ifreq) fabric.MAC {
 	// Ifreq has no accessor for the address, which follows the name and the address family.
 	return fabric.DecodeMAC(unsafe.Slice((*byte)(unsafe.Pointer(request)), unsafe.Sizeof(*request))[unix.IFNAMSIZ+2:])
-}
-
-// WriteFrame passes frame to the interface. It fails while that is down.
-func (device *Device) WriteFrame(frame []byte) error {
-	// The call never blocks. unix.Write would wake the runtime's monitor thread (journal/wake-up-cost.md).
-	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(device.Descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(frame))), uintptr(len(frame))); errno != 0 {
-		return errno
-	}
-	return nil
 }
 
 // Verify returns an error once the device or its network namespace has been deleted. It repairs a redirection that
@@ -135,6 +142,12 @@ func (device *Device) Verify() error {
 
 // Close leaves the device, and the redirection of an interface, in place for the next process's Open.
 func (device *Device) Close() {
+	// The device would keep them for a next user that expects ordinary frames. It fails if the device is gone.
+	_ = unix.IoctlSetInt(device.Descriptor, unix.TUNSETOFFLOAD, 0)
+	device.closeDescriptors()
+}
+
+func (device *Device) closeDescriptors() {
 	_ = unix.Close(device.Descriptor) // Linux releases the descriptor in every case.
 	if device.redirection != nil {
 		device.redirection.release()
