@@ -18,6 +18,8 @@ type SocketCounters struct {
 	// DataOverflows and LivenessOverflows count the datagrams dropped at a full socket buffer.
 	DataOverflows     uint64 `json:"data_overflows"`
 	LivenessOverflows uint64 `json:"liveness_overflows"`
+	// OverloadDrops counts the frames of the busiest senders that were dropped because the data socket had a backlog.
+	OverloadDrops uint64 `json:"overload_drops"`
 }
 
 // TLSCounters holds totals since the start of the process.

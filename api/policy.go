@@ -23,6 +23,8 @@ type Policy struct {
 	Prefixes                   []netip.Prefix `json:"prefixes,omitempty"`
 	AllowsDHCPServer           bool           `json:"allow_dhcp_server,omitempty"`
 	AllowsRouterAdvertisements bool           `json:"allow_router_advertisements,omitempty"`
+	// EgressRate limits what the guest sends, to any destination. Zero is no limit.
+	EgressRate BitRate `json:"egress_bits_per_second,omitempty"`
 }
 
 // IsRestrictive reports whether policy declares any IP.
@@ -55,6 +57,9 @@ func (policy *Policy) Validate(ip fabric.IPv4) error {
 	if len(policy.Prefixes) > MaxPrefixes {
 		return fmt.Errorf("prefixes has %d entries, expected at most %d", len(policy.Prefixes), MaxPrefixes)
 	}
+	if rate := policy.EgressRate; rate != 0 && (rate < MinEgressRate || rate > MaxEgressRate) {
+		return Errorf(CodeInvalid, "egress_bits_per_second is %d, expected %d to %d, or 0 for no limit", rate, MinEgressRate, MaxEgressRate)
+	}
 	if !policy.PermitsAnnouncement(ip) {
 		return fmt.Errorf("ip is %v, expected one of ips", ip)
 	}
@@ -68,7 +73,7 @@ func IsEqualPolicy(policy, other *Policy) bool {
 			!slices.ContainsFunc(right.Prefixes, func(prefix netip.Prefix) bool { return !slices.Contains(left.Prefixes, prefix) })
 	}
 	return policy.AllowsDHCPServer == other.AllowsDHCPServer && policy.AllowsRouterAdvertisements == other.AllowsRouterAdvertisements &&
-		includes(policy, other) && includes(other, policy)
+		policy.EgressRate == other.EgressRate && includes(policy, other) && includes(other, policy)
 }
 
 // PortDropReason is why a port drops a frame of its guest.
@@ -91,6 +96,8 @@ const (
 	DropMalformed PortDropReason = "malformed"
 	// DropLinkConstrained is a destination that no bridge forwards (IEEE 802.1Q). It applies to every port.
 	DropLinkConstrained PortDropReason = "link_constrained"
+	// DropEgressRate is a frame beyond Policy.EgressRate, for which the queue of its port has no room.
+	DropEgressRate PortDropReason = "egress_rate"
 	// DropFrameSize is a frame without an Ethernet header, or one that does not fit the underlay. It applies to every port.
 	DropFrameSize PortDropReason = "frame_size"
 )

@@ -153,6 +153,7 @@ type UpdateRequest struct {
 	MACs                       *[]fabric.MAC   `json:"macs,omitempty"`
 	AllowsDHCPServer           *bool           `json:"allow_dhcp_server,omitempty"`
 	AllowsRouterAdvertisements *bool           `json:"allow_router_advertisements,omitempty"`
+	EgressRate                 *BitRate        `json:"egress_bits_per_second,omitempty"`
 	// UpdatedRacks holds the other racks in which the caller has made this change. It must have the target of a prepared migration.
 	UpdatedRacks []fabric.RackID `json:"updated_racks,omitempty"`
 }

@@ -41,7 +41,7 @@ var layers = [][]string{
 // protocolPackages hold the state machines of the nodes, and what they are built from.
 var protocolPackages = []string{
 	"codec/bgp", "codec/wire", "codec/packet", "codec/portpolicy",
-	"link/mtu", "link/bfd", "link/steering", "link/clock", "link/session", "link/peering", "link/linkstate",
+	"link/mtu", "link/shedding", "link/bfd", "link/steering", "link/clock", "link/session", "link/peering", "link/linkstate",
 	"replication/table", "replication/recovery", "replication/replica", "replication/durability", "replication/vrfsync",
 	"interop/rib", "interop/gateway",
 	"reflector", "edge", "rack",

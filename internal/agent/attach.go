@@ -39,6 +39,8 @@ func validateVM(vm *api.VM) error {
 		return api.Errorf(api.CodeInvalid, "interface needs mac, the address of the guest")
 	case !hasDevice && (vm.Namespace != "" || len(vm.MACs) > 0):
 		return api.Errorf(api.CodeInvalid, "netns and macs apply only with tap or interface")
+	case !hasDevice && vm.EgressRate != 0:
+		return api.Errorf(api.CodeInvalid, "an egress rate applies only with tap or interface")
 	case !hasDevice && (vm.MAC == 0 || vm.IP == 0):
 		return api.Errorf(api.CodeInvalid, "expected tap, or both mac and ip, or interface and mac")
 	}

@@ -56,6 +56,7 @@ func applyUpdate(saved *savedVM, request *api.UpdateRequest) {
 	setIfPresent(&saved.Prefixes, request.Prefixes)
 	listed, learned := saved.SplitMACs()
 	setIfPresent(&listed, request.MACs)
+	setIfPresent(&saved.EgressRate, request.EgressRate)
 	setIfPresent(&saved.AllowsDHCPServer, request.AllowsDHCPServer)
 	setIfPresent(&saved.AllowsRouterAdvertisements, request.AllowsRouterAdvertisements)
 	if hasDevice(&saved.VM) && !saved.PermitsAnnouncement(saved.IP) {

@@ -53,11 +53,12 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 	})
 	admin.Handle(process.admin, api.GetStatus, func(context.Context, api.Empty) (status api.Status, err error) {
 		var detail any
+		var shedCount uint64
 		if err := process.driver.Do(func(now fabric.Instant) {
 			if status, detail = getStatus(now); process.tls != nil {
 				status.TLS = new(process.tls.GetCounters())
 			}
-			status.Sealing = new(process.sealing.GetStatus())
+			status.Sealing, shedCount = new(process.sealing.GetStatus()), process.shedding.DropCount
 			if process.drain != nil {
 				state := process.drain.getState()
 				status.TemporaryDrains, status.PermanentDrains = state.Temporary, state.Permanent
@@ -75,6 +76,7 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 		status.Disk = readDiskSpace(process.dataDirectory)
 		status.GoroutineCount = runtime.NumGoroutine()
 		status.Sockets = process.driver.GetCounters()
+		status.Sockets.OverloadDrops = shedCount
 		status.Detail, err = json.Marshal(detail)
 		return status, err
 	})

@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"os"
 
 	"bilvane.example/evpn/api/fabric"
@@ -11,7 +13,7 @@ import (
 	"bilvane.example/evpn/internal/sys/inherit"
 )
 
-const linkStateName = "links"
+const linkStateName, sealingStateName = "links", "sealing"
 
 // getHandoverScope changes with each setting that makes the descriptors or states of a rack process useless to its successor.
 func getHandoverScope(listen fabric.Endpoint) string { return "rack " + listen.String() }
@@ -20,6 +22,11 @@ func getHandoverScope(listen fabric.Endpoint) string { return "rack " + listen.S
 func (process *process) resumeLinks(host *rack.Host) (offerLinks func() error) {
 	if handover, isFound := inherit.TakeState[rack.Handover](linkStateName); isFound {
 		host.ResumeHandover(driver.Now(), handover)
+	}
+	if state, isFound := inherit.TakeState[json.RawMessage](sealingStateName); isFound {
+		if err := process.sealing.ImportState(state); err != nil {
+			process.environment.Logger.Warn("the links need new keys", "error", err)
+		}
 	}
 	inherit.DiscardUnclaimed()
 	process.beginHandover = func(ctx context.Context) {
@@ -34,5 +41,8 @@ func (process *process) resumeLinks(host *rack.Host) (offerLinks func() error) {
 			host.BeginHandover(now)
 		})
 	}
-	return func() error { return inherit.OfferState(linkStateName, host.ExportHandover(driver.Now())) }
+	return func() error {
+		sessions, err := process.sealing.ExportState()
+		return errors.Join(err, inherit.OfferState(sealingStateName, json.RawMessage(sessions)), inherit.OfferState(linkStateName, host.ExportHandover(driver.Now())))
+	}
 }

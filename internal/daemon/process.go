@@ -15,6 +15,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/shedding"
 	"bilvane.example/evpn/internal/sys/driver"
 	"bilvane.example/evpn/internal/sys/mtls"
 	"bilvane.example/evpn/internal/sys/pki"
@@ -48,6 +49,7 @@ type process struct {
 	tls         *mtls.Layer
 	credentials *pki.Credentials
 	sealing     sealing
+	shedding    shedding.Layer
 }
 
 // openProcess binds the node's sockets. router is empty for a rack process.
@@ -107,7 +109,8 @@ func (process *process) runMachine(ctx context.Context, machine node.Machine, in
 	if process.lab != nil {
 		machine = process.lab.WrapMachine(machine, inputs)
 	}
-	process.sealing.Machine, machine = machine, process.sealing.Layer
+	process.shedding = shedding.Layer{Machine: machine, GetInputDelay: process.driver.GetInputDelay}
+	process.sealing.Machine, machine = &process.shedding, process.sealing.Layer
 	ctx, stopMachine := context.WithCancelCause(ctx)
 	defer stopMachine(nil)
 	process.handleRestart(stopMachine)

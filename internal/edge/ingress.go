@@ -76,7 +76,7 @@ func (s *Switch) forwardWithoutLearning(now fabric.Instant, l *links.Link, p *pa
 	s.device.Observer.ObserveFrame(now, p.Frame)
 	if p.Ingress, p.SourceRack = s.device.Config.RouterID, l.Rack; !destination.IsMulticast() {
 		s.forwarder.RouteUnicast(now, tenant, p, now)
-	} else if s.tenants.AdmitBroadcast(now, l, tenant) {
+	} else if s.tenants.AdmitBroadcast(now, l, tenant, p.Frame) {
 		s.forwarder.FloodFrame(now, tenant, p)
 	}
 }

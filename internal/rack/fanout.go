@@ -9,7 +9,7 @@ import (
 
 // A multicast frame costs one write per port of its tenant segment, so a permitted burst can take seconds. Between two
 // calls of Advance the host starts fan-outs only for fanOutBudget writes. The other frames wait, and the tenant
-// segments take turns, so BFD, unicast and the multicast of other tenant segments continue meanwhile.
+// segments take turns, so BFD, unicast and the multicast of other tenant segments, and the control protocols, continue meanwhile.
 
 const (
 	fanOutBudget = 512
@@ -29,19 +29,19 @@ type fanOut struct {
 }
 
 type fanOutQueue struct {
-	pending fabric.FairQueue[fabric.VNI, fanOut]
+	pending fabric.FairQueue[packet.QueueClass, fanOut]
 	// writeCount counts the writes to ports since the last Advance.
 	writeCount int
 }
 
 // startFanOut runs or queues next, whose frame is valid only during the call.
 func (bridge *bridge) startFanOut(now fabric.Instant, rack *rack, next fanOut) {
-	switch queue := &bridge.fanOuts; {
-	case len(rack.ports.byVNI[next.vni]) == 0 || queue.writeCount < fanOutBudget && !queue.pending.HasKey(next.vni):
+	switch queue, class := &bridge.fanOuts, packet.GetQueueClass(next.vni, next.frame); {
+	case len(rack.ports.byVNI[next.vni]) == 0 || queue.writeCount < fanOutBudget && !queue.pending.HasKey(class):
 		bridge.runFanOut(now, rack, &next)
-	case queue.pending.HasRoom(next.vni, fanOutCapacity):
+	case queue.pending.HasRoom(class, fanOutCapacity):
 		next.frame = slices.Clone(next.frame)
-		queue.pending.Push(next.vni, next)
+		queue.pending.Push(class, next)
 	default:
 		bridge.host.counters.FanOutQueue++
 	}

@@ -15,6 +15,7 @@ type bridge struct {
 	host     *Host
 	oversize mtu.Reporter
 	fanOuts  fanOutQueue
+	shaper   shaper
 }
 
 // The errors of SendFrame, besides ErrUnknownRack and ErrUnknownVM.

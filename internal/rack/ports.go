@@ -46,6 +46,7 @@ type attachedPort struct {
 	neighborCache guestProber
 	declared      declaredProbes
 	oversize      mtu.SenderLimits
+	egress        egressQueue
 	dhcpBucket    fabric.TokenBucket
 }
 
@@ -99,6 +100,14 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		host.counters.PortSource++
 		return
 	}
+	if port.policy.EgressRate == 0 && len(port.egress.frames) == 0 || host.bridge.shaper.admitFrame(now, sentAfter, host, id, port, frame) {
+		host.bridge.switchPortFrame(now, sentAfter, rack, port, frame)
+	}
+}
+
+// switchPortFrame is HandlePortFrame for a frame that is within the egress rate.
+func (bridge *bridge) switchPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) {
+	host, key := bridge.host, port.key
 	if reason := rack.checkPortFrame(port, frame); reason != portpolicy.Permitted {
 		host.counters.countPortDrop(port, reason)
 		port.traffic.recordDrop(frame, reason)

@@ -20,13 +20,17 @@ import (
 )
 
 // portFlags holds the address lists of the flags that set what a port may send.
-type portFlags struct{ macs, ips, prefixes []string }
+type portFlags struct {
+	macs, ips, prefixes []string
+	egressRate          string
+}
 
 func (port *portFlags) addFlags(command *cobra.Command, vm *api.VM) {
 	flags := command.Flags()
 	flags.StringSliceVar(&port.macs, "macs", nil, "further MAC `addresses` that the VM may send from")
 	flags.StringSliceVar(&port.ips, "ips", nil, "the only IPv4 and IPv6 `addresses` that the VM may use, besides its link-local one")
 	flags.StringSliceVar(&port.prefixes, "prefixes", nil, "the `prefixes` that the network of the VM's subnet routes to it, and that it may send from")
+	flags.StringVar(&port.egressRate, "egress-rate", "0", "highest `rate` at which the VM may send, such as 100Mbit, or 0 for no limit")
 	flags.BoolVar(&vm.AllowsDHCPServer, "allow-dhcp-server", false, "let a VM with --ips be a DHCP server or relay")
 	flags.BoolVar(&vm.AllowsRouterAdvertisements, "allow-router-advertisements", false, "let a VM with --ips send router advertisements and IPv6 redirects")
 }
@@ -36,7 +40,11 @@ func (port *portFlags) parseInto(vm *api.VM) error {
 	vm.MACs, macsErr = parseAddresses[fabric.MAC]("--macs", port.macs)
 	vm.IPs, ipsErr = parseAddresses[fabric.IP]("--ips", port.ips)
 	vm.Prefixes, prefixesErr = parseAddresses[netip.Prefix]("--prefixes", port.prefixes)
-	return errors.Join(macsErr, ipsErr, prefixesErr)
+	rate, rateErr := api.ParseBitRate(port.egressRate)
+	if vm.EgressRate = rate; rateErr != nil {
+		rateErr = fmt.Errorf("--egress-rate: %w", rateErr)
+	}
+	return errors.Join(macsErr, ipsErr, prefixesErr, rateErr)
 }
 
 func parseAddresses[Address any, Pointer interface {
@@ -57,7 +65,7 @@ func newUpdateCommand() *cobra.Command {
 	var port portFlags
 	var destinationPath string
 	var command *cobra.Command
-	command = options.newCommand("update", "Change the addresses that a running VM may use", "updated in", func(ctx context.Context) (api.VM, error) {
+	command = options.newCommand("update", "Change the addresses and the rate that a running VM may use", "updated in", func(ctx context.Context) (api.VM, error) {
 		vm, flags := &options.vm, command.Flags()
 		if err := port.parseInto(vm); err != nil {
 			return *vm, err
@@ -65,17 +73,18 @@ func newUpdateCommand() *cobra.Command {
 		return options.updateVM(ctx, destinationPath, api.UpdateRequest{
 			VMName: vm.GetName(), IPs: selectIfChanged(flags, "ips", &vm.IPs), MACs: selectIfChanged(flags, "macs", &vm.MACs),
 			Prefixes:                   selectIfChanged(flags, "prefixes", &vm.Prefixes),
+			EgressRate:                 selectIfChanged(flags, "egress-rate", &vm.EgressRate),
 			AllowsDHCPServer:           selectIfChanged(flags, "allow-dhcp-server", &vm.AllowsDHCPServer),
 			AllowsRouterAdvertisements: selectIfChanged(flags, "allow-router-advertisements", &vm.AllowsRouterAdvertisements),
 		})
 	})
-	command.Long = `Change the addresses that a running VM may use. Each flag replaces its setting, and the others stay. --ips "" lets
+	command.Long = `Change the addresses and the rate that a running VM may use. Each flag replaces its setting, and the others stay. --ips "" lets
 the VM use any IP again. The VM's inactive and superseded ports change too, in each process that the command knows.`
 	command.Example = "  evpn vm update --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --ips 192.168.0.20,192.168.0.21"
 	port.addFlags(command, &options.vm)
 	command.Flags().StringVar(&destinationPath, "to-admin", "", "admin `socket` of the destination of a prepared migration, if it is another process")
 	command.MarkFlagsMutuallyExclusive("to-admin", "inventory")
-	command.MarkFlagsOneRequired("ips", "prefixes", "macs", "allow-dhcp-server", "allow-router-advertisements")
+	command.MarkFlagsOneRequired("ips", "prefixes", "macs", "egress-rate", "allow-dhcp-server", "allow-router-advertisements")
 	options.requireExistingVM(command)
 	return command
 }

@@ -36,13 +36,19 @@ type ipPacket struct {
 	isFragment bool
 }
 
-// parse finds the IPv4 or IPv6 packet behind the VLAN tags of frame, which has at least EthernetHeaderSize bytes.
-func (ip *ipPacket) parse(frame []byte) {
-	const fragmentMask, offsetMask = 0x3fff, 0x1fff
+// skipVLANTags returns the type and the payload behind the VLAN tags of frame.
+func skipVLANTags(frame []byte) (EtherType, []byte) {
 	etherType, data := GetEtherType(frame), frame[EthernetHeaderSize:]
 	for count := 0; etherType.isVLANTag() && len(data) >= vlanTagSize && count < maxSkippedHeaders; count++ {
 		etherType, data = EtherType(binary.BigEndian.Uint16(data[2:])), data[vlanTagSize:]
 	}
+	return etherType, data
+}
+
+// parse finds the IPv4 or IPv6 packet behind the VLAN tags of frame, which has at least EthernetHeaderSize bytes.
+func (ip *ipPacket) parse(frame []byte) {
+	const fragmentMask, offsetMask = 0x3fff, 0x1fff
+	etherType, data := skipVLANTags(frame)
 	switch {
 	case etherType == EtherTypeIPv4 && len(data) >= ipv4HeaderSize && data[0]>>4 == 4:
 		fragment, headerSize := binary.BigEndian.Uint16(data[6:]), 4*int(data[0]&0x0f)

@@ -31,7 +31,7 @@ type queuedFlood struct {
 }
 
 type floodQueue struct {
-	pending fabric.FairQueue[fabric.VNI, queuedFlood]
+	pending fabric.FairQueue[packet.QueueClass, queuedFlood]
 	// unfinished is the routed broadcast that has exceeded copyBudget, if it has copies.
 	unfinished flood
 	// rackCount is what has been spent of rackBudget.
@@ -53,15 +53,15 @@ func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *p
 }
 
 func (f *Forwarder) floodAfterJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) {
-	switch queue := &f.floods; {
+	switch queue, class := &f.floods, packet.GetQueueClass(p.VNI, p.Frame); {
 	case f.holdForJoin(now, tenant, p, arrivedAt):
 	case f.IsTracing:
 		f.routeFlood(now, tenant, p)
 		f.sendCopies(now, p)
-	case queue.hasBudget() && !queue.pending.HasKey(p.VNI):
+	case queue.hasBudget() && !queue.pending.HasKey(class):
 		f.startFlood(now, tenant, p)
-	case queue.pending.HasRoom(p.VNI, floodQueueCapacity):
-		queue.pending.Push(p.VNI, queuedFlood{ingress: p.Ingress, sourceRack: p.SourceRack, vni: p.VNI, sendTime: p.SendTime, frame: slices.Clone(p.Frame)})
+	case queue.pending.HasRoom(class, floodQueueCapacity):
+		queue.pending.Push(class, queuedFlood{ingress: p.Ingress, sourceRack: p.SourceRack, vni: p.VNI, sendTime: p.SendTime, frame: slices.Clone(p.Frame)})
 	default:
 		f.Drops[node.DropFloodQueue]++
 	}

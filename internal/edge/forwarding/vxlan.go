@@ -91,7 +91,7 @@ func (f *Forwarder) forwardFromThirdParty(now fabric.Instant, vtep *paths.Remote
 
 // floodFromThirdParty has no ingress to name the racks, so each rack's flood lease decides.
 func (f *Forwarder) floodFromThirdParty(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
-	if !f.IsTracing && !f.tenants.AdmitThirdPartyBroadcast(now, tenant) {
+	if !f.IsTracing && !f.tenants.AdmitThirdPartyBroadcast(now, tenant, p.Frame) {
 		return
 	}
 	for _, rack := range f.tenants.ListHostingRacks(tenant) {

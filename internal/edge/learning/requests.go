@@ -22,7 +22,7 @@ func (neighborCache *NeighborCache) directRequest(now fabric.Instant, tenant *te
 // floodRequests floods the requests that wait for the check t.
 func (neighborCache *NeighborCache) floodRequests(now fabric.Instant, t *bindingTask) {
 	for _, p := range t.waiting.takeAll() {
-		if neighborCache.tenants.AdmitBroadcast(now, t.link, t.segment) {
+		if neighborCache.tenants.AdmitBroadcast(now, t.link, t.segment, p.Frame) {
 			neighborCache.forwarder.FloodFrame(now, t.segment, &p)
 		}
 	}

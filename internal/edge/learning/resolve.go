@@ -84,7 +84,7 @@ func (neighborCache *NeighborCache) ForwardFrame(now fabric.Instant, l *links.Li
 	case neighborCache.ReturnFrame(l, p):
 	case !packet.GetDestination(p.Frame).IsMulticast():
 		neighborCache.forwarder.ForwardAndCache(now, tenant, p)
-	case !neighborCache.AnswerRequest(now, l, tenant, p) && neighborCache.tenants.AdmitBroadcast(now, l, tenant):
+	case !neighborCache.AnswerRequest(now, l, tenant, p) && neighborCache.tenants.AdmitBroadcast(now, l, tenant, p.Frame):
 		neighborCache.forwarder.FloodFrame(now, tenant, p)
 	}
 }

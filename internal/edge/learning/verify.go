@@ -149,7 +149,7 @@ func (neighborCache *NeighborCache) searchOwner(now fabric.Instant, t *bindingTa
 		neighborCache.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
 	}
 	neighborCache.floodRequests(now, t)
-	if neighborCache.tenants.AdmitBroadcast(now, t.link, t.segment) {
+	if neighborCache.tenants.AdmitBroadcast(now, t.link, t.segment, nil) {
 		p := neighborCache.newSearchPacket(t.link, t.segment, verification{owner: fabric.BroadcastMAC, ip: t.ip})
 		neighborCache.links.Deliver(t.link, t.VNI, p.Frame)
 		neighborCache.forwarder.FloodFrame(now, t.segment, p)

@@ -25,7 +25,11 @@ const (
 )
 
 // RateBuckets belongs to a link or a tenant segment.
-type RateBuckets struct{ Learning, Broadcast fabric.TokenBucket }
+type RateBuckets struct {
+	Learning fabric.TokenBucket
+	// Broadcast has the bucket of data, and that of the guests' control protocols.
+	Broadcast [2]fabric.TokenBucket
+}
 
 // Usage is what a rack has used of its limits.
 type Usage struct {

@@ -2,7 +2,6 @@ package tenants
 
 import (
 	"bilvane.example/evpn/api/fabric"
-	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge/links"
 )
 
@@ -36,6 +35,7 @@ func takeTokens(now fabric.Instant, tenant, reserve, rack *fabric.TokenBucket, r
 
 // RefillBuckets must accompany a change of Config.Limits, because the state of a fabric.TokenBucket is valid for only one rate and burst.
 func (s *Set) RefillBuckets() {
+	s.broadcastSenders = nil
 	for _, l := range s.links.List() {
 		l.Usage.RateBuckets = links.RateBuckets{}
 	}
@@ -73,25 +73,4 @@ func (s *Set) AdmitLearning(now fabric.Instant, l *links.Link, tenant *Segment) 
 	}
 	s.links.Refuse(now, l, tenant.VNI(), links.RefusedLearning)
 	return false
-}
-
-// AdmitBroadcast charges one frame to limits.broadcast_rate, or counts a drop.
-func (s *Set) AdmitBroadcast(now fabric.Instant, l *links.Link, tenant *Segment) bool {
-	rate := s.Config.Limits.BroadcastRate
-	if takeTokens(now, &tenant.buckets.Broadcast, &tenant.reserve.Broadcast, &l.Usage.Broadcast, rate, rate) {
-		return true
-	}
-	s.links.Refuse(now, l, tenant.VNI(), links.RefusedBroadcast)
-	return false
-}
-
-// AdmitThirdPartyBroadcast is AdmitBroadcast for a frame that has come from no link.
-func (s *Set) AdmitThirdPartyBroadcast(now fabric.Instant, tenant *Segment) bool {
-	bucket, hasToken := tenant.buckets.Broadcast.Take(now, s.Config.Limits.BroadcastRate, s.Config.Limits.BroadcastRate)
-	if !hasToken {
-		s.Drops[node.DropRateLimit]++
-		return false
-	}
-	tenant.buckets.Broadcast = bucket
-	return true
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
 )
@@ -195,5 +196,28 @@ func TestSwitchPrefersTheReflectorsOfItsRegion(t *testing.T) {
 		if len(selected) != 3 || selected[0] != site || slices.ContainsFunc(selected, isForeign) != (site == 6) {
 			t.Errorf("a switch of site %d has the reflectors of sites %v", site, selected)
 		}
+	}
+}
+
+func TestLimitsOfEntryPrecedeInventoryAndNodeFile(t *testing.T) {
+	text := "limits: {broadcast_rate: 5, learning_rate: 6}\n" + strings.NewReplacer(
+		"name: leaf-2,", "name: leaf-2, limits: {broadcast_rate: 7},", "name: rr-1,", "name: rr-1, limits: {paths_per_speaker: 8},").Replace(testInventory)
+	source, err := parseInventory("inventory.yaml", []byte(text))
+	if err == nil {
+		source, err = source.KeepLimits(map[string][]api.ConfigChange{"leaf-2": {{Key: "limits.learning_rate", From: "1"}, {Key: "limits.addresses_per_rack", From: "9"}}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := source.RenderConfigs()
+	for name, expected := range map[string]string{
+		"leaf-1": "addresses_per_rack: 65536 learning_rate: 6 broadcast_rate: 5", "leaf-2": "addresses_per_rack: 9 learning_rate: 6 broadcast_rate: 7", "rr-1": "paths_per_speaker: 8",
+	} {
+		if err != nil || !strings.Contains(strings.Join(strings.Fields(files[name].Content), " "), expected) {
+			t.Errorf("%s: got error %v, expected %q in:\n%s", name, err, expected, files[name].Content)
+		}
+	}
+	if _, err := parseInventory("inventory.yaml", []byte("limits: {learning_rate: 0}\n"+testInventory)); err == nil || !strings.Contains(err.Error(), "limits.learning_rate: 0 is out of range") {
+		t.Errorf("got error %v for a limit of zero", err)
 	}
 }

@@ -40,6 +40,8 @@ type Inventory struct {
 	TombstoneRetention time.Duration `yaml:"tombstone_retention"`
 	RecoveryTimeout    time.Duration `yaml:"recovery_timeout"`
 	UnderlayMTU        int           `yaml:"underlay_mtu"`
+	// Limits applies to each switch, unless that has its own.
+	Limits config.SwitchLimits `yaml:"limits"`
 
 	// These four apply to each reflector with HasSpeakers.
 	Allow   []netip.Prefix  `yaml:"allow"`
@@ -71,13 +73,15 @@ type router struct {
 }
 
 type routeReflector struct {
-	Router      router `yaml:",inline"`
-	HasSpeakers bool   `yaml:"speakers"`
+	Router      router                 `yaml:",inline"`
+	HasSpeakers bool                   `yaml:"speakers"`
+	Limits      config.ReflectorLimits `yaml:"limits"`
 }
 
 type edgeSwitch struct {
-	Router   router `yaml:",inline"`
-	HasVXLAN bool   `yaml:"vxlan"`
+	Router   router              `yaml:",inline"`
+	HasVXLAN bool                `yaml:"vxlan"`
+	Limits   config.SwitchLimits `yaml:"limits"`
 	// Reflectors overrides the default choice, by name and in order of preference.
 	Reflectors []string `yaml:"reflectors"`
 }
@@ -142,6 +146,7 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 		}
 	}
 	check.requireSpeakers(source)
+	check.requireLimits(source)
 	return source, check.err
 }
 

@@ -107,7 +107,7 @@ func (source *Inventory) buildNodes() []memberConfig {
 		member := members[len(nodes)]
 		reflectors[index] = config.Reflector{
 			Process: source.buildProcess(member), Router: source.buildRouter(member),
-			DataDir: source.getDataDirectory(member), TombstoneRetention: source.TombstoneRetention, Limits: source.limits[member.Name].reflector,
+			DataDir: source.getDataDirectory(member), TombstoneRetention: source.TombstoneRetention, Limits: source.selectReflectorLimits(current),
 		}
 		if settings := &reflectors[index]; current.HasSpeakers {
 			settings.Allow, settings.MD5Keys, settings.Filters, settings.Gateway = source.Allow, source.MD5Keys, source.Filters, source.Gateway
@@ -123,7 +123,7 @@ func (source *Inventory) buildNodes() []memberConfig {
 		switches[index] = config.Switch{
 			Process: source.buildProcess(member), Router: source.buildRouter(member),
 			Import: source.Import, LookupThreshold: source.LookupThreshold, AddressTimeout: source.AddressTimeout, SegmentHoldDown: source.SegmentHoldDown, HasVXLAN: current.HasVXLAN,
-			UnderlayMTU: source.UnderlayMTU, Limits: source.limits[member.Name].edge,
+			UnderlayMTU: source.UnderlayMTU, Limits: source.selectSwitchLimits(current),
 		}
 		switches[index].ApplyDefaults()
 		nodes = append(nodes, memberConfig{Member: member, settings: &switches[index]})

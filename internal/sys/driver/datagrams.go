@@ -1,8 +1,10 @@
 package driver
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -62,10 +64,13 @@ type receiveBatch struct {
 	messages  [receiveBatchSize]messageHeader
 	vectors   [receiveBatchSize]unix.Iovec
 	addresses [receiveBatchSize]socketAddress
-	options   [receiveBatchSize]controlMessage
+	options   [receiveBatchSize]receiveOptions
 	// payloads and senders describe the datagrams that are prefetched and delivered together.
 	payloads [maxSegmentCount][]byte
 	senders  [maxSegmentCount]fabric.Endpoint
+	// delay is how long the last of them has waited, if hasArrivalTimes.
+	delay           time.Duration
+	hasArrivalTimes bool
 }
 
 func newReceiveBatch() (*receiveBatch, error) {
@@ -78,7 +83,7 @@ func newReceiveBatch() (*receiveBatch, error) {
 	for index := range batch.messages {
 		batch.vectors[index] = makeVector(batch.getSlot(index))
 		batch.messages[index] = makeMessageHeader(&batch.addresses[index], batch.vectors[index:index+1])
-		batch.messages[index].attachOptions(batch.options[index : index+1])
+		batch.messages[index].attachOptions(batch.options[index][:])
 	}
 	return batch, nil
 }
@@ -108,6 +113,9 @@ func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatc
 		if count < receiveBatchSize {
 			return true
 		}
+		if socket == driver.dataFD {
+			driver.enableArrivalTimes()
+		}
 	}
 	return false
 }
@@ -115,31 +123,33 @@ func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatc
 // splitMessages delivers the datagrams of the first count messages of the receive batch.
 func (driver *Driver) splitMessages(channel node.Channel, count int) {
 	batch, now, datagramCount := driver.receiver, Now(), 0
+	var arrivedAt int64
 	for index := range count {
 		source := &batch.addresses[index]
 		from := makeEndpoint(source.address, binary.BigEndian.Uint16(source.port[:]))
 		message := &batch.messages[index]
 		data := batch.getSlot(index)[:message.length]
-		size := len(data)
-		if message.header.Controllen != 0 {
-			size = int(binary.NativeEndian.Uint32(batch.options[index].value[:]))
-		}
-		message.attachOptions(batch.options[index : index+1])
+		size, messageArrival := batch.options[index].parse(int(message.header.Controllen))
+		size = cmp.Or(size, len(data))
+		message.attachOptions(batch.options[index][:])
 		for isFirst := true; isFirst || len(data) > 0; isFirst = false {
 			if datagramCount == len(batch.payloads) {
-				driver.deliverDatagrams(now, channel, datagramCount)
+				driver.deliverDatagrams(now, channel, datagramCount, arrivedAt)
 				datagramCount = 0
 			}
-			size = min(size, len(data))
+			size, arrivedAt = min(size, len(data)), messageArrival
 			batch.payloads[datagramCount], batch.senders[datagramCount] = data[:size:size], from
 			data, datagramCount = data[size:], datagramCount+1
 		}
 	}
-	driver.deliverDatagrams(now, channel, datagramCount)
+	driver.deliverDatagrams(now, channel, datagramCount, arrivedAt)
 }
 
-func (driver *Driver) deliverDatagrams(now fabric.Instant, channel node.Channel, count int) {
+func (driver *Driver) deliverDatagrams(now fabric.Instant, channel node.Channel, count int, arrivedAt int64) {
 	batch := driver.receiver
+	if batch.delay = 0; arrivedAt != 0 {
+		batch.delay = time.Duration(time.Now().UnixNano() - arrivedAt)
+	}
 	if count >= minPrefetchCount && driver.Prefetcher != nil {
 		driver.Prefetcher.PrefetchDatagrams(now, channel, batch.payloads[:count])
 	}

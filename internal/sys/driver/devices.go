@@ -13,7 +13,7 @@ const (
 	// firstDeviceToken plus a descriptor is the epoll token of a watched device.
 	firstDeviceToken uint64 = 1 << 62
 	// The backlogged devices of one tenant segment share maxReadsPerPoll, and each read may stand for framesPerRead frames.
-	maxReadsPerPoll, framesPerRead = 64, 8
+	maxReadsPerPoll, framesPerRead = 256, 2
 )
 
 // DeviceReader receives the input of a watched device, on the loop.

@@ -15,6 +15,8 @@ const (
 	// A batch is sent at the end of Advance, or once it has this many datagrams or bytes.
 	sendBatchSize  = 512
 	sendBatchBytes = 60 << 10
+	// A batch with many runs is sent later, because each run costs a pass through the kernel: after bytesPerRun for each.
+	bytesPerRun = 8 << 10
 	// maxSegmentCount is UDP_MAX_SEGMENTS of the oldest kernel that has UDP_SEGMENT.
 	maxSegmentCount = 64
 	// maxMessageSize is the largest UDP payload over IPv4, which also bounds a coalesced message.
@@ -24,7 +26,7 @@ const (
 
 // sendBatch coalesces a series of datagrams of equal size for one destination, and one shorter datagram after
 // them, into one message, which passes through the kernel's stack once (UDP segmentation offload). They are
-// separate on the wire, and keep their order per destination.
+// separate on the wire, and keep their order per destination and flow.
 type sendBatch struct {
 	payloads  []byte
 	datagrams []queuedDatagram
@@ -32,6 +34,9 @@ type sendBatch struct {
 	// lastRuns holds, by hash of the destination, the index in runs of the latest run. It is not
 	// cleared between batches: a stale entry fails the comparison of the destination or is out of range.
 	lastRuns [1 << lastRunBits]uint16
+	// firstRun is the number of runs[0] in flows, which may be nil. No datagram overtakes one before firstSortedRun.
+	firstRun, firstSortedRun uint64
+	flows                    *flowIndex
 	// isOffloadDisabled is set once the kernel or the network device has refused a coalesced message.
 	isOffloadDisabled bool
 	messages          []messageHeader
@@ -63,6 +68,11 @@ func (driver *Driver) GetSendBuffer() []byte {
 
 // Send implements node.Network.
 func (driver *Driver) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
+	driver.SendInFlow(channel, to, payload, 0)
+}
+
+// SendInFlow is Send for a datagram that may overtake those of another flow, unless either flow is zero.
+func (driver *Driver) SendInFlow(channel node.Channel, to fabric.Endpoint, payload []byte, flow uint64) {
 	batch, to := &driver.sender, getChannelEndpoint(to, channel)
 	if channel == node.VXLANChannel {
 		batch = driver.vxlanSender
@@ -76,8 +86,12 @@ func (driver *Driver) Send(channel node.Channel, to fabric.Endpoint, payload []b
 	batch.datagrams = append(batch.datagrams, queuedDatagram{start: uint32(start), end: uint32(len(batch.payloads))})
 
 	lastRun, size := &batch.lastRuns[(uint32(to.IP)<<16^uint32(to.Port))*0x9e3779b1>>(32-lastRunBits)], uint32(len(payload))
+	runIndex := len(batch.runs)
 	if int(*lastRun) < len(batch.runs) && batch.runs[*lastRun].canAppend(channel, to, size) {
-		current := &batch.runs[*lastRun]
+		runIndex = int(*lastRun)
+	}
+	if runIndex = batch.selectRun(channel, to, size, flow, runIndex); runIndex < len(batch.runs) {
+		current := &batch.runs[runIndex]
 		batch.datagrams[current.last].next, current.last = index, index
 		if current.count++; size < current.size {
 			current.maxCount = current.count
@@ -86,7 +100,7 @@ func (driver *Driver) Send(channel node.Channel, to fabric.Endpoint, payload []b
 		*lastRun = uint16(len(batch.runs))
 		batch.startRun(channel, to, index, size)
 	}
-	if len(batch.datagrams) == sendBatchSize || len(batch.payloads) >= sendBatchBytes {
+	if len(batch.datagrams) == sendBatchSize || len(batch.payloads) >= max(sendBatchBytes, bytesPerRun*len(batch.runs)) {
 		driver.flushDatagrams()
 	}
 }
@@ -156,6 +170,11 @@ func (driver *Driver) flushBatch(batch *sendBatch, sockets *sendSockets) {
 	lostCount := batch.sendMessages(sockets, batch.messages, batch.runs)
 	driver.counters.sendErrors.Add(uint64(lostCount))
 	driver.counters.datagramsSent.Add(uint64(len(batch.datagrams) - lostCount))
+	batch.reset()
+}
+
+func (batch *sendBatch) reset() {
+	batch.firstRun += uint64(len(batch.runs))
 	batch.payloads, batch.datagrams, batch.runs = batch.payloads[:0], batch.datagrams[:0], batch.runs[:0]
 }
 

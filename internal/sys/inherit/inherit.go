@@ -42,18 +42,20 @@ func BeginOffer(scope string) {
 }
 
 // OfferDescriptor keeps a duplicate of descriptor open for the successor. If that fails, the successor opens the file anew.
-func OfferDescriptor(name string, descriptor int) {
+func OfferDescriptor(name string, descriptor int) (isOffered bool) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	if offered == nil {
-		return
+		return false
 	}
 	if _, isOffered := offered.Descriptors[name]; isOffered {
-		return
+		return true
 	}
-	if duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err == nil {
 		offered.Descriptors[name] = duplicate
 	}
+	return err == nil
 }
 
 // OfferState passes state to the successor as JSON.

@@ -37,9 +37,16 @@ type Settings struct {
 	Racks map[fabric.Endpoint]bool
 }
 
+// Network is the network below a layer.
+type Network interface {
+	node.Network
+	// SendInFlow is Send with the result of packet.HashDatagramFlow, which a sealed datagram hides.
+	SendInFlow(channel node.Channel, to fabric.Endpoint, payload []byte, flow uint64)
+}
+
 // Layer is the node.Network of a machine, and the node.Machine of the network below. Streams and VXLAN pass unchanged.
 type Layer struct {
-	node.Network
+	Network
 	node.Machine
 	// HandshakeNetwork, if set, is a network above this layer that delays or drops the handshakes, and passes them to Send.
 	HandshakeNetwork node.Network
@@ -60,7 +67,7 @@ type Layer struct {
 }
 
 // New returns a layer on network, in config.SealingOff. The caller sets Machine before the first input.
-func New(self fabric.Endpoint, network node.Network, getNow func() fabric.Instant) *Layer {
+func New(self fabric.Endpoint, network Network, getNow func() fabric.Instant) *Layer {
 	return &Layer{
 		Network: network, self: self, getNow: getNow, settings: Settings{Mode: config.SealingOff}, peers: map[fabric.Endpoint]*peer{},
 		output: make([]byte, packet.CompactHeadroom), input: make([]byte, packet.CompactHeadroom),
@@ -96,7 +103,7 @@ func (layer *Layer) GetSendBuffer() []byte {
 // Send implements node.Network.
 func (layer *Layer) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	if layer.settings.Mode == config.SealingOff || channel == node.VXLANChannel || isHandshake(payload) {
-		layer.Network.Send(channel, to, payload)
+		layer.SendInFlow(channel, to, payload, packet.HashDatagramFlow(payload))
 		return
 	}
 	target := layer.findPeer(to)
@@ -109,7 +116,7 @@ func (layer *Layer) Send(channel node.Channel, to fabric.Endpoint, payload []byt
 	}
 	switch {
 	case layer.settings.Mode == config.SealingAccept && (current == nil || !target.IsSealing):
-		layer.Network.Send(channel, to, payload)
+		layer.SendInFlow(channel, to, payload, packet.HashDatagramFlow(payload))
 	case current == nil:
 		layer.holdDatagram(target, channel, payload)
 	default:
@@ -138,13 +145,14 @@ func (layer *Layer) sealDatagram(channel node.Channel, target *peer, payload []b
 		return
 	}
 	current.Counters[channel]++
+	flow := packet.HashDatagramFlow(payload)
 	if free := layer.output[packet.CompactHeadroom:cap(layer.output)]; len(payload) <= len(free) && unsafe.SliceData(free) == unsafe.SliceData(payload) {
 		layer.output = layer.output[:packet.CompactHeadroom+len(payload)]
 	} else {
 		layer.output = append(layer.output[:packet.CompactHeadroom], payload...)
 	}
 	header := binary.BigEndian.AppendUint32(append(layer.Network.GetSendBuffer(), typeSealed+current.RemoteIndex), current.Counters[channel])
-	layer.Network.Send(channel, target.Endpoint, current.sealer.Seal(header, layer.setNonce(channel, header), packet.Compact(layer.output), nil))
+	layer.SendInFlow(channel, target.Endpoint, current.sealer.Seal(header, layer.setNonce(channel, header), packet.Compact(layer.output), nil), flow)
 }
 
 // setNonce puts the whole header in the nonce, so that it needs no additional data.

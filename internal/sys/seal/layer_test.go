@@ -43,6 +43,10 @@ func (host *testHost) Send(channel node.Channel, to fabric.Endpoint, payload []b
 	host.network.inFlight = append(host.network.inFlight, wireDatagram{channel, host.endpoint, to, slices.Clone(payload)})
 }
 
+func (host *testHost) SendInFlow(channel node.Channel, to fabric.Endpoint, payload []byte, _ uint64) {
+	host.Send(channel, to, payload)
+}
+
 func (host *testHost) HandleDatagram(_ fabric.Instant, _ node.Channel, _ fabric.Endpoint, payload []byte) {
 	host.received = append(host.received, string(payload))
 }

@@ -45,11 +45,9 @@ func (device *Device) HandOver() {
 			return
 		}
 		defer connection.Close()
-		if listener.Close(); sendDescriptor(connection, device.Descriptor) == nil {
-			device.closeDescriptors()
-		} else {
-			device.Close()
-		}
+		listener.Close()
+		device.hasSuccessor = sendDescriptor(connection, device.Descriptor) == nil
+		device.Close()
 	}()
 }
 

@@ -13,7 +13,9 @@ func (device *Device) getInheritedName() string {
 }
 
 // Offer precedes Close. During a planned restart it keeps the carrier up, and the guest's frames queued, for the next program's Open.
-func (device *Device) Offer() { inherit.OfferDescriptor(device.getInheritedName(), device.Descriptor) }
+func (device *Device) Offer() {
+	device.hasSuccessor = inherit.OfferDescriptor(device.getInheritedName(), device.Descriptor)
+}
 
 // takeInherited runs in the device's namespace. It checks nothing, because the previous program had the device in use, and Verify follows as before.
 func (device *Device) takeInherited() (isTaken bool) {

@@ -25,6 +25,8 @@ type Device struct {
 	namespaceReference string
 	// wasHandedOver means that Descriptor is from a HandOver.
 	wasHandedOver bool
+	// hasSuccessor means that another process or program has a copy of Descriptor.
+	hasSuccessor bool
 	// redirection is nil without Location.IsInterface.
 	redirection *redirection
 }
@@ -142,12 +144,10 @@ func (device *Device) Verify() error {
 
 // Close leaves the device, and the redirection of an interface, in place for the next process's Open.
 func (device *Device) Close() {
-	// The device would keep them for a next user that expects ordinary frames. It fails if the device is gone.
-	_ = unix.IoctlSetInt(device.Descriptor, unix.TUNSETOFFLOAD, 0)
-	device.closeDescriptors()
-}
-
-func (device *Device) closeDescriptors() {
+	if !device.hasSuccessor {
+		// The device would keep its offloads for a next user that expects ordinary frames. It fails if the device is gone.
+		_ = unix.IoctlSetInt(device.Descriptor, unix.TUNSETOFFLOAD, 0)
+	}
 	_ = unix.Close(device.Descriptor) // Linux releases the descriptor in every case.
 	if device.redirection != nil {
 		device.redirection.release()

@@ -1,0 +1,39 @@
+package driver
+
+import (
+	"encoding/binary"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// receiveOptions has room for the control messages UDP_GRO and SO_TIMESTAMPNS.
+type receiveOptions [4]controlMessage
+
+// parse returns the size of the datagrams of a coalesced message, and its arrival in nanoseconds of the wall clock. Either may be zero.
+func (options *receiveOptions) parse(length int) (segmentSize int, arrivedAt int64) {
+	data := unsafe.Slice((*byte)(unsafe.Pointer(options)), unsafe.Sizeof(*options))
+	for offset := 0; offset+unix.SizeofCmsghdr < length; {
+		header, value := (*unix.Cmsghdr)(unsafe.Pointer(&data[offset])), data[offset+unix.SizeofCmsghdr:]
+		if header.Level == unix.SOL_UDP {
+			segmentSize = int(binary.NativeEndian.Uint32(value))
+		} else {
+			arrivedAt = (*unix.Timespec)(unsafe.Pointer(&value[0])).Nano()
+		}
+		offset += unix.CmsgSpace(int(header.Len) - unix.SizeofCmsghdr)
+	}
+	return segmentSize, arrivedAt
+}
+
+// enableArrivalTimes follows the first backlog of the data socket, so that a node without one reads no further clock.
+func (driver *Driver) enableArrivalTimes() {
+	if !driver.receiver.hasArrivalTimes {
+		driver.receiver.hasArrivalTimes = true
+		// After a failure no delay is known.
+		_ = unix.SetsockoptInt(driver.dataFD, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	}
+}
+
+// GetInputDelay returns how long the datagram that the machine is handling has waited in its socket, or zero if that is unknown.
+func (driver *Driver) GetInputDelay() time.Duration { return driver.receiver.delay }
