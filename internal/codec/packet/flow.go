@@ -1,6 +1,9 @@
 package packet
 
-import "encoding/binary"
+import (
+	"bilvane.example/evpn/internal/core/vrf"
+	"encoding/binary"
+)
 
 // IP protocol numbers.
 const (
@@ -99,7 +102,12 @@ func (ip *ipPacket) getFlowIdentifier() uint32 {
 // HashFlow returns a hash of the MAC addresses of frame and, for IPv4 and IPv6, of its IP addresses and ports.
 // The frame has at least EthernetHeaderSize bytes.
 func HashFlow(frame []byte) uint64 {
-	hash := Mix(Mix(uint64(GetDestination(frame))) ^ uint64(GetSource(frame)))
+	source := GetSource(frame)
+	if source.IsMulticast() {
+		// The path of a routed flow does not depend on the ID of its network.
+		source = vrf.GatewayMAC
+	}
+	hash := Mix(Mix(uint64(GetDestination(frame))) ^ uint64(source))
 	var ip ipPacket
 	switch ip.parse(frame); {
 	case ip.data == nil:

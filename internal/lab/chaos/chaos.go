@@ -27,6 +27,7 @@ const (
 	durationStream    = 201
 	timerStream       = 202
 	preparationStream = 203
+	routingStream     = 250
 )
 
 // Size fixes the two dimensions that decide the cost of a run, and the distribution of the rest.
@@ -35,6 +36,8 @@ type Size struct {
 	// Duration is the length of the load.
 	Duration time.Duration
 	Focus    Focus
+	// HasRouting adds networks and routed traffic to the scenario that the seed has without it.
+	HasRouting bool
 }
 
 // Draw returns a valid scenario. Equal arguments give equal scenarios.
@@ -51,6 +54,9 @@ func Draw(seed uint64, size Size) (*scenario.Scenario, error) {
 	if source.adjustScenario != nil {
 		source.adjustScenario(source, drawn)
 	}
+	if size.HasRouting {
+		addRouting(drawn)
+	}
 	return source.completeScenario(drawn)
 }
 
@@ -60,7 +66,16 @@ func DrawFaults(seed uint64, base scenario.Scenario, size Size) (*scenario.Scena
 		return nil, fmt.Errorf("duration %v is too short: expected at least %v", size.Duration, MinDuration)
 	}
 	base.Seed, base.Load.Duration = seed, size.Duration
+	if size.HasRouting && base.Topology.SegmentsPerNetwork == nil {
+		addRouting(&base)
+	}
 	return newGenerator(&base, size).completeScenario(&base)
+}
+
+func addRouting(drawn *scenario.Scenario) {
+	source := &generator{Rand: rand.New(rand.NewPCG(drawn.Seed, routingStream))}
+	drawn.Topology.SegmentsPerNetwork = drawChoice(source, []int{1, 8}, []int{1, 8}, []int{2, 2}, []int{8, 8})
+	drawn.Load.RoutedUnicast = drawChoice(source, 0.5, 0.5, 1)
 }
 
 func newGenerator(drawn *scenario.Scenario, size Size) *generator {

@@ -12,13 +12,14 @@ import (
 
 func TestDrawnScenarioSurvivesSaving(t *testing.T) {
 	for _, size := range []Size{
-		{4, time.Second, ""}, {5, 4 * time.Second, ""}, {50, 20 * time.Second, ""}, {1500, time.Minute, ""},
-		{4, time.Second, FocusAging}, {50, 20 * time.Second, FocusAging}, {4, time.Second, FocusRecovery},
-		{50, 20 * time.Second, FocusRecovery}, {4, time.Second, FocusExtreme}, {50, 20 * time.Second, FocusExtreme},
-		{4, time.Second, FocusLoss}, {50, 20 * time.Second, FocusLoss}, {4, time.Second, FocusSplit}, {50, 20 * time.Second, FocusSplit},
-		{4, time.Second, FocusSaturation}, {50, 20 * time.Second, FocusSaturation}, {4, time.Second, FocusTimers},
-		{4, time.Second, FocusRegions}, {50, 20 * time.Second, FocusRegions},
-		{4, time.Second, FocusDense}, {50, 20 * time.Second, FocusDense}, {4, time.Second, FocusLarge}, {50, 20 * time.Second, FocusLarge},
+		{Switches: 4, Duration: time.Second}, {Switches: 5, Duration: 4 * time.Second}, {Switches: 50, Duration: 20 * time.Second}, {Switches: 1500, Duration: time.Minute},
+		{Switches: 6, Duration: time.Second, HasRouting: true},
+		{Switches: 4, Duration: time.Second, Focus: FocusAging}, {Switches: 50, Duration: 20 * time.Second, Focus: FocusAging}, {Switches: 4, Duration: time.Second, Focus: FocusRecovery},
+		{Switches: 50, Duration: 20 * time.Second, Focus: FocusRecovery}, {Switches: 4, Duration: time.Second, Focus: FocusExtreme}, {Switches: 50, Duration: 20 * time.Second, Focus: FocusExtreme},
+		{Switches: 4, Duration: time.Second, Focus: FocusLoss}, {Switches: 50, Duration: 20 * time.Second, Focus: FocusLoss}, {Switches: 4, Duration: time.Second, Focus: FocusSplit}, {Switches: 50, Duration: 20 * time.Second, Focus: FocusSplit},
+		{Switches: 4, Duration: time.Second, Focus: FocusSaturation}, {Switches: 50, Duration: 20 * time.Second, Focus: FocusSaturation}, {Switches: 4, Duration: time.Second, Focus: FocusTimers},
+		{Switches: 4, Duration: time.Second, Focus: FocusRegions}, {Switches: 50, Duration: 20 * time.Second, Focus: FocusRegions},
+		{Switches: 4, Duration: time.Second, Focus: FocusDense}, {Switches: 50, Duration: 20 * time.Second, Focus: FocusDense}, {Switches: 4, Duration: time.Second, Focus: FocusLarge}, {Switches: 50, Duration: 20 * time.Second, Focus: FocusLarge},
 	} {
 		for seed := range uint64(50) {
 			drawn, err := Draw(seed, size)
@@ -93,7 +94,7 @@ func TestDrawRejectsSmallSize(t *testing.T) {
 func TestExtremeFocusReachesTheEndsOfRanges(t *testing.T) {
 	var text strings.Builder
 	for seed := range uint64(40) {
-		drawn, err := Draw(seed, Size{8, 10 * time.Second, FocusExtreme})
+		drawn, err := Draw(seed, Size{Switches: 8, Duration: 10 * time.Second, Focus: FocusExtreme})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -117,7 +118,7 @@ func TestDenseAndLargeFocusesCoverTheirRanges(t *testing.T) {
 	for seed := range uint64(300) {
 		durations = append(durations, FocusDense.DrawDuration(seed, 0))
 		for _, focus := range []Focus{"", FocusDense, FocusLarge} {
-			drawn, err := Draw(seed, Size{8, 10 * time.Second, focus})
+			drawn, err := Draw(seed, Size{Switches: 8, Duration: 10 * time.Second, Focus: focus})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -34,7 +34,7 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 	c.vmIndex, c.vm = index, &c.vms[index]
 	c.entries = c.table.appendEntries(c.entries[:0], index, c.vm)
 	held, reason := c.entries[findEntry(c.entries, record.Time)].rack, node.DropReason(min(record.Flag, uint8(node.DropReasonCount-1)))
-	if held == fabric.NoRack || held != c.vm.getRackAt(record.Time) || held == record.SourceRack {
+	if held == fabric.NoRack || held != c.vm.getRackAt(record.Time) || held == record.SourceRack && !c.packets[sent].isRouted {
 		return
 	}
 	if len(c.racks[held].findReceipts(sent, sent)) > 0 {

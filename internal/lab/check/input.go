@@ -27,6 +27,8 @@ type Oracle struct {
 	Racks      []Rack
 	// VMs has one entry per address, including those that are created during the load. Their MACs are consecutive.
 	VMs []VM
+	// Networks has, for each tenant segment of a network, all of its subnets.
+	Networks map[fabric.VNI][]fabric.VNI
 	// Events is in order of time.
 	Events []Event
 	// MoveFlows and RestartFlows hold the IDs of the flows that only measure a figure. A restart flow hashes to a restarted switch.

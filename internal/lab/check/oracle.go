@@ -41,6 +41,12 @@ func NewOracle(schedule *plan.Plan) *Oracle {
 	for index, event := range schedule.Events {
 		oracle.Events[index] = Event{event.At, int(event.VM), event.To, event.IsPrepared}
 	}
+	oracle.Networks = map[fabric.VNI][]fabric.VNI{}
+	for _, subnets := range layout.Networks {
+		for _, vni := range subnets {
+			oracle.Networks[vni] = subnets
+		}
+	}
 	oracle.MoveFlows, oracle.RestartFlows = map[uint32]bool{}, map[uint32]fabric.RouterID{}
 	for _, flow := range schedule.MoveFlows {
 		oracle.MoveFlows[uint32(flow.ID)] = true

@@ -24,6 +24,8 @@ type packet struct {
 	source      fabric.RackID
 	ingress     fabric.RouterID
 	isProbe     bool
+	// isRouted means that the sender is in another subnet of the network of destination. Its ingress originates a new frame.
+	isRouted bool
 }
 
 // receipt is the arrival of a packet at a rack.
@@ -36,7 +38,7 @@ type receipt struct {
 }
 
 func newPacket(record *history.Record) packet {
-	return packet{record.Packet, record.Time, record.Key, record.Rack, record.Node, record.Flag&history.FlagProbe != 0}
+	return packet{record.Packet, record.Time, record.Key, record.Rack, record.Node, record.Flag&history.FlagProbe != 0, record.Flag&history.FlagRouted != 0}
 }
 
 func (p *packet) isBroadcast() bool { return p.destination.MAC.IsMulticast() }
@@ -109,7 +111,7 @@ func (w *worker) collectReceipts(process *incarnation) (err error) {
 		}
 		sent, target := &w.packets[index], &w.racks[record.Rack]
 		isDelivered, location := record.Flag&history.FlagDelivered != 0, finding{at: record.Time, vm: noVM, links: target.links}
-		if record.Rack == sent.source && record.Node != 0 {
+		if record.Rack == sent.source && record.Node != 0 && !sent.isRouted {
 			w.addViolation(report.Echoes, location, "%s delivered %s into the rack that sent it", w.formatRouter(record.Node), sent.format())
 		}
 		if isDelivered && record.Key.VNI != sent.destination.VNI {

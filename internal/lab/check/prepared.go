@@ -60,7 +60,16 @@ func (c *checker) listPreparedRacks(sent *packet, flight interval) []fabric.Rack
 
 // isSourceSettled is false while the sender's own unprepared arrival may keep its switches joining the tenant segment.
 func (c *checker) isSourceSettled(sent *packet) bool {
-	return slices.ContainsFunc(c.racks[sent.source].findHostings(c.segmentsByVNI[sent.destination.VNI]), func(host hosting) bool {
+	hostings := c.racks[sent.source].findHostings(c.segmentsByVNI[sent.destination.VNI])
+	if sent.isRouted {
+		hostings = nil
+		for _, vni := range c.oracle.Networks[sent.destination.VNI] {
+			if subnet := c.segmentsByVNI[vni]; subnet != nil {
+				hostings = append(hostings, c.racks[sent.source].findHostings(subnet)...)
+			}
+		}
+	}
+	return slices.ContainsFunc(hostings, func(host hosting) bool {
 		return host.contains(sent.sentAt) && (host.arrival == nil || c.oracle.Events[host.arrival.event].IsPrepared || sent.sentAt.Sub(host.start) >= moveDeadline)
 	})
 }

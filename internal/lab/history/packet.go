@@ -31,7 +31,9 @@ type Packet struct {
 	// last, to one Destination. The checker measures delivery gaps in such flows.
 	IsProbe    bool
 	SourceRack fabric.RackID
-	// VNI is the sender's tenant segment.
+	// IsRouted marks a packet that its sender has addressed to the gateway, for a VM in another subnet of its network.
+	IsRouted bool
+	// VNI is the sender's tenant segment, or with IsRouted the destination's.
 	VNI fabric.VNI
 	// Destination is a VM's MAC, or fabric.BroadcastMAC.
 	Destination fabric.MAC
@@ -45,8 +47,12 @@ func (packet *Packet) AppendPayload(frame []byte) []byte {
 	frame = binary.BigEndian.AppendUint32(frame, uint32(packet.SourceRack))
 	frame = binary.BigEndian.AppendUint32(frame, uint32(packet.VNI))
 	frame = packet.Destination.AppendTo(frame)
-	frame = append(frame, encodeBool(packet.IsProbe))
+	frame = append(frame, packet.getFlags())
 	return append(frame, make([]byte, PayloadSize-pathLengthOffset)...)
+}
+
+func (packet *Packet) getFlags() uint8 {
+	return FlagProbe*encodeBool(packet.IsProbe) | FlagRouted*encodeBool(packet.IsRouted)
 }
 
 // ParsePacket returns the test packet that frame ends with, or false if there is none.
@@ -60,7 +66,8 @@ func ParsePacket(frame []byte) (Packet, bool) {
 		SourceRack:  fabric.RackID(binary.BigEndian.Uint32(payload[12:])),
 		VNI:         fabric.VNI(binary.BigEndian.Uint32(payload[16:])),
 		Destination: fabric.DecodeMAC(payload[20:]),
-		IsProbe:     payload[26] != 0,
+		IsProbe:     payload[26]&FlagProbe != 0,
+		IsRouted:    payload[26]&FlagRouted != 0,
 	}, true
 }
 

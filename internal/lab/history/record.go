@@ -65,10 +65,10 @@ const (
 	KindDrop
 	// KindLoop sets Packet, Key and SourceRack.
 	KindLoop
-	// KindSent sets Packet, Key, Rack, Node (the link's switch, or 0) and Flag (FlagProbe).
+	// KindSent sets Packet, Key, Rack, Node (the link's switch, or 0) and Flag (FlagProbe, FlagRouted).
 	KindSent
 	// KindReceived sets Packet, Key (with the VNI on the link), Rack, Node (the link's switch),
-	// SourceRack and Flag (FlagProbe, FlagDelivered).
+	// SourceRack and Flag (FlagProbe, FlagDelivered, FlagRouted).
 	KindReceived
 	kindCount
 )
@@ -80,6 +80,7 @@ func (kind Kind) IsValid() bool { return kind >= KindAddress && kind < kindCount
 const (
 	FlagProbe uint8 = 1 << iota
 	FlagDelivered
+	FlagRouted
 )
 
 // Bits of Record.Flag in KindAdvertisement and KindAcceptance.

@@ -59,10 +59,16 @@ func hasEvent(events []Event, vm topology.VMID, end time.Duration) bool {
 
 func (probes *neighborCache) findThirdRackVM(move Event, changed map[topology.VMID]fabric.RackID) (topology.VMID, bool) {
 	layout := probes.plan.Topology
+	isUsable := func(id topology.VMID) bool {
+		_, isChanged := changed[id]
+		return !isChanged && layout.VMs[id].Rack != move.From && layout.VMs[id].Rack != move.To
+	}
+	if peer, isFound := probes.plan.drawRoutedPeer(probes.routedRandom, move.VM, isUsable); isFound {
+		return peer, true
+	}
 	segment := layout.GetSegment(layout.VMs[move.VM].VNI)
 	for range maxDraws {
-		id := segment.FirstVM + topology.VMID(probes.random.IntN(segment.VMCount))
-		if _, isChanged := changed[id]; !isChanged && layout.VMs[id].Rack != move.From && layout.VMs[id].Rack != move.To {
+		if id := segment.FirstVM + topology.VMID(probes.random.IntN(segment.VMCount)); isUsable(id) {
 			return id, true
 		}
 	}

@@ -118,7 +118,8 @@ type Packet struct {
 	IsBroadcast bool
 	// IsProbe means that Flow is in Plan.Flows.
 	IsProbe bool
-	VNI     fabric.VNI
+	// VNI is that of Source.
+	VNI fabric.VNI
 	// Source and Destination are never deleted before the packet. Those of background traffic move,
 	// and may share a rack. Destination is meaningless in a background broadcast.
 	Source, Destination topology.VMID

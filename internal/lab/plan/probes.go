@@ -8,6 +8,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
 )
@@ -48,10 +49,10 @@ type window struct {
 
 // prober chooses the probe flows.
 type neighborCache struct {
-	plan     *Plan
-	resolver *Resolver
-	random   *rand.Rand
-	pinned   map[topology.VMID]bool
+	plan                 *Plan
+	resolver             *Resolver
+	random, routedRandom *rand.Rand
+	pinned               map[topology.VMID]bool
 	// evacuatedAt holds the start of the first evacuation of each rack.
 	evacuatedAt map[fabric.RackID]time.Duration
 	lastFlowID  FlowID
@@ -59,7 +60,7 @@ type neighborCache struct {
 
 func newProber(plan *Plan, resolver *Resolver) *neighborCache {
 	probes := &neighborCache{
-		plan: plan, resolver: resolver, random: newRandom(plan.Topology.Scenario, probeStream),
+		plan: plan, resolver: resolver, random: newRandom(plan.Topology.Scenario, probeStream), routedRandom: newRandom(plan.Topology.Scenario, routedProbeStream),
 		pinned: map[topology.VMID]bool{}, evacuatedAt: map[fabric.RackID]time.Duration{},
 	}
 	for _, fault := range slices.Backward(plan.Faults) {
@@ -197,6 +198,7 @@ func (probes *neighborCache) addUnicastFlows(template Flow, link topology.Link, 
 		if !isFound {
 			break
 		}
+		outside = probes.routePair(link, inside, outside, isUsable)
 		position := (slices.Index(rack.Switches, link.Switch) + max(0, index-1)) % len(rack.Switches)
 		probes.steerFlow(probes.addFlow(template, outside, inside), rack, position)
 		probes.steerFlow(probes.addFlow(template, inside, outside), rack, position)
@@ -269,9 +271,10 @@ func (probes *neighborCache) completeFlow(flow Flow, source, destination topolog
 // rendezvous hashing with which a rack picks a link and a switch picks an attachment.
 func (probes *neighborCache) steerFlow(flow *Flow, rack *topology.Rack, position int) {
 	nodes := probes.plan.Topology.Nodes
-	udp := packet.UDP{
-		SourceMAC: flow.Source.MAC(), SourceIP: flow.Source.IP(),
-		DestinationMAC: flow.Destination.MAC(), DestinationIP: flow.Destination.IP(), DestinationPort: DestinationPort,
+	udp := probes.plan.AddressUDP(flow.Source, flow.Destination, 0, DestinationPort)
+	if udp.DestinationMAC == vrf.GatewayMAC && rack.ID == flow.DestinationRack {
+		// The ingress hashes the frame that it has routed.
+		udp.SourceMAC, udp.DestinationMAC = vrf.GatewayMAC, flow.Destination.MAC()
 	}
 	for frame := []byte(nil); ; flow.SourcePort = (flow.SourcePort + 1) | firstSourcePort {
 		udp.SourcePort = flow.SourcePort

@@ -49,8 +49,8 @@ type trafficModel struct {
 
 // PacketIterator yields every packet of a plan in ascending order of At, in constant memory.
 type PacketIterator struct {
-	plan   *Plan
-	random *rand.Rand
+	plan                 *Plan
+	random, routedRandom *rand.Rand
 	// sources is a heap of both kinds of background traffic and of each flow that has packets left.
 	sources            packetSources
 	backgroundSequence uint32
@@ -83,7 +83,7 @@ func (sources *packetSources) Pop() any {
 // includeFlow is true. A nil includeFlow includes all. Background traffic does not depend on it.
 func (plan *Plan) IteratePackets(includeFlow func(*Flow) bool) *PacketIterator {
 	source := plan.Topology.Scenario
-	iterator := &PacketIterator{plan: plan, random: newRandom(source, packetStream)}
+	iterator := &PacketIterator{plan: plan, random: newRandom(source, packetStream), routedRandom: newRandom(source, routedPacketStream)}
 	for order, rate := range []float64{source.Load.UnicastPPS, source.Load.BroadcastPPS} {
 		if interval := computeInterval(rate); interval/2 < plan.LoadEnd {
 			heap.Push(&iterator.sources, packetSource{
@@ -146,6 +146,9 @@ func (iterator *PacketIterator) drawBackgroundPacket(isBroadcast bool) (Packet, 
 		segment := layout.GetSegment(layout.VMs[source].VNI)
 		destination := segment.FirstVM + topology.VMID(iterator.random.IntN(segment.VMCount))
 		if source != destination && !model.deleted[source] && !model.deleted[destination] {
+			if !isBroadcast {
+				destination = iterator.routeDestination(source, destination)
+			}
 			return Packet{
 				IsBroadcast: isBroadcast, VNI: segment.VNI, Source: source, Destination: destination,
 				SourcePort: firstSourcePort + uint16(iterator.random.IntN(firstSourcePort)),

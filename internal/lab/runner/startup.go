@@ -63,6 +63,9 @@ func (instance *lab) converge(ctx context.Context) error {
 	if err := instance.waitForStage(ctx, sessions); err != nil {
 		return err
 	}
+	if err := instance.createNetworks(ctx, reflectors); err != nil {
+		return err
+	}
 	announce := func(ctx context.Context) error {
 		instance.printProgress("announcing %d VMs", len(layout.VMs))
 		return instance.callNodes(ctx, hosts, control.NodeClient.StartAnnouncing)

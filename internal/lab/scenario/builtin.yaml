@@ -7,6 +7,7 @@ topology:
   racks: 12
   links_per_rack: [2, 3]
   segments: 40
+  segments_per_network: [1, 4]
   vms: 2000
   segment_size_zipf: 0.8
   site_affinity: 0.8
@@ -21,6 +22,7 @@ load:
   racing_moves: 0.1
   churn_per_second: 5
   unicast_pps: 200
+  routed_unicast: 0.5
   broadcast_pps: 10
 faults:
   - {at: 1s, action: link_down, target: {role: link, rack: 0, df: true}, for: 1s}

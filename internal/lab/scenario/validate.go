@@ -103,6 +103,7 @@ func (check *validator) checkTopology(size *Topology) {
 	requireRange(check, "topology.segments", size.Segments, 1, int(fabric.MaxVNI))
 	requireRange(check, "topology.vms", size.VMs, 1, maxVMs)
 	requireRange(check, "topology.segment_size_zipf", size.SegmentSizeZipf, 0, 10)
+	check.checkNetworks(size)
 	requireRange(check, "topology.site_affinity", size.SiteAffinity, 0, 1)
 	requireRange(check, "topology.unmanaged_vms", size.UnmanagedVMs, 0, 1)
 	large := size.LargeRacks
@@ -120,12 +121,27 @@ func (check *validator) checkTopology(size *Topology) {
 	requireRange(check, "topology.recovery_timeout", size.RecoveryTimeout, config.MinRecoveryTimeout, maxDuration)
 }
 
+func (check *validator) checkNetworks(size *Topology) {
+	const path, maxSubnets = "topology.segments_per_network", 64
+	if size.SegmentsPerNetwork == nil {
+		return
+	}
+	if check.require(len(size.SegmentsPerNetwork) == 2, path, "expected an inclusive range of 2 values, such as [1, 8]"); check.err == nil {
+		requireRange(check, path+"[0]", size.SegmentsPerNetwork[0], 1, maxSubnets)
+		requireRange(check, path+"[1]", size.SegmentsPerNetwork[1], size.SegmentsPerNetwork[0], maxSubnets)
+		// The L3 VNIs count down from the highest.
+		requireRange(check, "topology.segments", size.Segments, 1, int(fabric.MaxVNI)/2)
+	}
+}
+
 func (check *validator) checkLoad(load *Load) {
 	requireRange(check, "load.duration", load.Duration, 0, maxDuration)
 	requireRange(check, "load.move_zipf", load.MoveZipf, 0, 10)
 	requireRange(check, "load.cross_site_moves", load.CrossSiteMoves, 0, 1)
 	requireRange(check, "load.racing_moves", load.RacingMoves, 0, 1)
 	requireRange(check, "load.prepared_moves", load.PreparedMoves, 0, 1)
+	requireRange(check, "load.routed_unicast", load.RoutedUnicast, 0, 1)
+	check.require(load.RoutedUnicast == 0 || check.scenario.Topology.SegmentsPerNetwork != nil, "load.routed_unicast", "needs topology.segments_per_network")
 	checkRate := func(path string, rate float64, maxTotal int) {
 		requireRange(check, path, rate, 0, maxRate)
 		check.require(rate*load.Duration.Seconds() <= float64(maxTotal), path,

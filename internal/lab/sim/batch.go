@@ -147,6 +147,10 @@ func listSimplerScenarios(source *scenario.Scenario) []*scenario.Scenario {
 	if source.Load.PreparedMoves > 0 {
 		addCandidate().Load.PreparedMoves = 0
 	}
+	if source.Topology.SegmentsPerNetwork != nil {
+		candidate := addCandidate()
+		candidate.Topology.SegmentsPerNetwork, candidate.Load.RoutedUnicast = nil, 0
+	}
 	if source.Load.ChurnPerSecond > 0 {
 		addCandidate().Load.ChurnPerSecond = 0
 	}

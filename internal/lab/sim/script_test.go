@@ -76,7 +76,7 @@ func runForBothVMKinds(t *testing.T, test func(t *testing.T, isManaged bool)) {
 // newVM returns a VM whose MAC and IP differ from those of the topology's own.
 func newVM(vni fabric.VNI, index int, isManaged bool) config.VM {
 	id := topology.VMID(1000 + index)
-	return config.VM{VNI: vni, MAC: id.MAC(), IP: id.IP(), IsManaged: isManaged}
+	return config.VM{VNI: vni, MAC: id.MAC(), IP: 10<<24 + 1 + fabric.IPv4(id), IsManaged: isManaged}
 }
 
 func getKey(vm config.VM) fabric.Key { return fabric.Key{VNI: vm.VNI, MAC: vm.MAC} }

@@ -109,6 +109,9 @@ func (s *simulation) startFabric() error {
 	if err := s.waitUntilSettled(nil); err != nil {
 		return err
 	}
+	if err := s.createNetworks(); err != nil {
+		return err
+	}
 	s.callWorkloads(func(state *member) { state.workload.AnnounceAll(s.now) })
 	if err := s.waitUntilSettled(layout.CountAddresses()); err != nil {
 		return err

@@ -26,6 +26,7 @@ const (
 func Build(source *scenario.Scenario, basePort uint16) *Topology {
 	topology := BuildNetwork(source, basePort)
 	topology.addSegments()
+	topology.addNetworks()
 	topology.placeVMs(rand.New(rand.NewPCG(source.Seed, placementStream)))
 	return topology
 }

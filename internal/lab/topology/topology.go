@@ -60,6 +60,9 @@ type Segment struct {
 	HomeSite fabric.SiteID
 	FirstVM  VMID
 	VMCount  int
+	// Network is an element of Topology.Networks, or nil. Position is the index of VNI in it.
+	Network  []fabric.VNI
+	Position int
 }
 
 // VMID is an index into Topology.VMs. Higher values are VMs that the load creates.
@@ -85,9 +88,6 @@ const (
 // MAC returns the VM's Ethernet address, which is unique across tenant segments.
 func (id VMID) MAC() fabric.MAC { return firstMAC + fabric.MAC(id) }
 
-// IP returns the VM's IPv4 address.
-func (id VMID) IP() fabric.IPv4 { return firstIP + fabric.IPv4(id) }
-
 // FindVM is the inverse of VMID.MAC. The caller checks the result against its number of VMs.
 func FindVM(mac fabric.MAC) (VMID, bool) { return VMID(mac - firstMAC), mac-firstMAC < 1<<32 }
 
@@ -99,9 +99,12 @@ func (topology *Topology) ParseVM(text string) (VMID, error) {
 	}
 	if ip, ipErr := fabric.ParseIPv4(text); ipErr == nil {
 		number, err = uint64(ip-firstIP), nil
+		if subnets := topology.Scenario.Topology.SegmentsPerNetwork; subnets != nil && number>>24 < uint64(subnets[1]) {
+			number = uint64(FindVMByIP(ip))
+		}
 	}
 	if last := VMID(topology.Scenario.Topology.VMs - 1); err != nil || number > uint64(last) {
-		return 0, fmt.Errorf("no VM %q: expected 0 to %d, %v to %v, or %v to %v", text, last, firstIP, last.IP(), firstMAC, last.MAC())
+		return 0, fmt.Errorf("no VM %q: expected 0 to %d, %v to %v, or %v to %v", text, last, firstIP, firstIP+fabric.IPv4(last), firstMAC, last.MAC())
 	}
 	return VMID(number), nil
 }
@@ -119,6 +122,8 @@ type Topology struct {
 	SiteRacks [][]fabric.RackID
 	// Segments[i] has the VNI i+1. Sizes do not increase with i.
 	Segments []Segment
+	// Networks lists the subnets of each network.
+	Networks [][]fabric.VNI
 	VMs      []VM
 }
 
@@ -161,17 +166,24 @@ func (topology *Topology) FindName(name string) NodeID {
 // CountAddresses returns, by NodeID, the number of addresses that each node holds before the load.
 func (topology *Topology) CountAddresses() []int {
 	counts := make([]int, len(topology.Nodes))
-	lastVNI := make([]fabric.VNI, len(topology.Nodes))
+	lastVNI, isCounted := make([]fabric.VNI, len(topology.Nodes)), map[[2]uint32]bool{}
 	for _, vm := range topology.VMs {
 		rack := topology.GetRack(vm.Rack)
 		counts[rack.Host]++
 		// VMs are grouped by tenant segment, so lastVNI counts each segment once per switch.
 		for _, id := range rack.Switches {
-			if threshold := topology.GetOnDemandThreshold(); threshold != 0 && topology.GetSegment(vm.VNI).VMCount > threshold {
+			if topology.isOnDemand(vm.VNI) {
 				counts[id]++
-			} else if lastVNI[id] != vm.VNI {
-				lastVNI[id] = vm.VNI
-				counts[id] += topology.GetSegment(vm.VNI).VMCount
+			}
+			if lastVNI[id] == vm.VNI {
+				continue
+			}
+			lastVNI[id] = vm.VNI
+			addressCount, first := topology.countImports(vm.VNI)
+			if key := [2]uint32{uint32(id), uint32(first)}; !isCounted[key] {
+				if counts[id] += addressCount; topology.Networks != nil {
+					isCounted[key] = true
+				}
 			}
 		}
 	}

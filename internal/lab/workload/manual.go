@@ -87,7 +87,7 @@ func (workload *Workload) validateVM(id topology.VMID) error {
 }
 
 // StartPing sends a UDP echo request from the local VM source to destination, in the tenant segment
-// of source. It returns ErrNotLocal if another process hosts source.
+// or the network of source. It returns ErrNotLocal if another process hosts source.
 func (workload *Workload) StartPing(now fabric.Instant, source, destination topology.VMID) (PingID, error) {
 	if err := errors.Join(workload.validateVM(source), workload.validateVM(destination)); err != nil {
 		return 0, err
@@ -104,7 +104,7 @@ func (workload *Workload) StartPing(now fabric.Instant, source, destination topo
 		result.IsAnswered, result.DestinationRack = true, sourceRack
 		return id, nil
 	}
-	udp := addressUDP(source, destination, firstPingPort+uint16(id%pingPortCount), echoPort)
+	udp := workload.plan.AddressUDP(source, destination, firstPingPort+uint16(id%pingPortCount), echoPort)
 	return id, workload.sendTestPacket(now, udp, history.Packet{
 		ID: history.PacketID{Flow: pingFlow | uint32(sourceRack), Index: uint32(id)}, SourceRack: sourceRack, VNI: vni,
 	})

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/topology"
@@ -39,15 +40,17 @@ func (workload *Workload) sendPackets(now fabric.Instant, elapsed time.Duration)
 	}
 }
 
-// sendPlannedPacket skips a unicast packet between two VMs of one rack, which never enters the fabric.
+// sendPlannedPacket skips a bridged unicast packet between two VMs of one rack, which never enters the fabric.
 func (workload *Workload) sendPlannedPacket(now fabric.Instant, planned *plan.Packet) {
 	sourceRack := workload.locations[planned.Source]
-	if sourceRack == fabric.NoRack || !planned.IsBroadcast && workload.locations[planned.Destination] == sourceRack && !workload.isPaused[planned.Destination] {
+	if sourceRack == fabric.NoRack {
 		return
 	}
-	udp := addressUDP(planned.Source, planned.Destination, planned.SourcePort, discardPort)
+	udp := workload.plan.AddressUDP(planned.Source, planned.Destination, planned.SourcePort, discardPort)
 	if planned.IsBroadcast {
 		udp.DestinationMAC, udp.DestinationIP = fabric.BroadcastMAC, broadcastIP
+	} else if udp.DestinationMAC != vrf.GatewayMAC && workload.locations[planned.Destination] == sourceRack && !workload.isPaused[planned.Destination] {
+		return
 	}
 	err := workload.sendTestPacket(now, udp, history.Packet{
 		ID:      history.PacketID{Flow: uint32(planned.Flow), Index: planned.Sequence},
@@ -58,25 +61,26 @@ func (workload *Workload) sendPlannedPacket(now fabric.Instant, planned *plan.Pa
 	}
 }
 
-func addressUDP(source, destination topology.VMID, sourcePort, destinationPort uint16) packet.UDP {
-	return packet.UDP{
-		SourceMAC: source.MAC(), SourceIP: source.IP(), SourcePort: sourcePort,
-		DestinationMAC: destination.MAC(), DestinationIP: destination.IP(), DestinationPort: destinationPort,
-	}
-}
-
-// sendTestPacket sends and records udp, with content appended to its payload.
+// sendTestPacket sends and records udp in the tenant segment content.VNI, with content appended to its payload.
 func (workload *Workload) sendTestPacket(now fabric.Instant, udp packet.UDP, content history.Packet) error {
-	content.Destination = udp.DestinationMAC
+	sourceVNI := content.VNI
+	if content.Destination, content.IsRouted = udp.DestinationMAC, udp.DestinationMAC == vrf.GatewayMAC; content.IsRouted {
+		key := workload.plan.GetKey(topology.FindVMByIP(udp.DestinationIP))
+		content.VNI, content.Destination = key.VNI, key.MAC
+	}
 	workload.payload = content.AppendPayload(append(workload.payload[:0], udp.Payload...))
 	udp.Payload = workload.payload
 	workload.frame = packet.AppendUDP(workload.frame[:0], &udp)
-	linkSwitch, err := workload.SendFrame(now, content.SourceRack, content.VNI, workload.frame)
+	linkSwitch, err := workload.SendFrame(now, content.SourceRack, sourceVNI, workload.frame)
 	workload.recorder.ObserveSent(now, workload.frame, linkSwitch)
 	return err
 }
 
 func (workload *Workload) receiveFrame(now fabric.Instant, delivery rack.Delivery) {
+	if !packet.IsUDP(delivery.Frame) {
+		// An ICMP error of the gateway ends with the test packet that it quotes.
+		return
+	}
 	workload.recorder.ObserveReceived(now, delivery.Frame, delivery.Rack, delivery.Switch, delivery.VNI, delivery.IsTaken)
 	if content, isTestPacket := history.ParsePacket(delivery.Frame); isTestPacket && delivery.IsTaken && content.ID.Flow&pingFlow != 0 {
 		workload.receivePing(now, delivery, content)

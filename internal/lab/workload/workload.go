@@ -92,7 +92,7 @@ func New(settings config.RackHost, environment node.Environment, schedule *plan.
 
 func (workload *Workload) describeVM(id topology.VMID) config.VM {
 	vm := workload.plan.GetVM(id)
-	return config.VM{VNI: vm.VNI, MAC: id.MAC(), IP: id.IP(), IsManaged: vm.IsManaged}
+	return config.VM{VNI: vm.VNI, MAC: id.MAC(), IP: workload.plan.GetIP(id), IsManaged: vm.IsManaged}
 }
 
 // SetClockError schedules the events for rack processes whose clocks are each wrong by up to

@@ -130,7 +130,7 @@ func TestEventsRunOnScheduleWithThePlansSequence(t *testing.T) {
 			if !p.workload.localRacks[event.To] {
 				continue
 			}
-			expected := packet.Announcement{Key: schedule.GetKey(event.VM), IP: event.VM.IP(), Sequence: fabric.Sequence(loadWallClock.Add(event.At))}
+			expected := packet.Announcement{Key: schedule.GetKey(event.VM), IP: schedule.GetIP(event.VM), Sequence: fabric.Sequence(loadWallClock.Add(event.At))}
 			if !slices.ContainsFunc(outputs, func(output racktest.Output) bool {
 				arp, _ := packet.DecodeARP(output.Frame)
 				isUnmanagedRound := arp.SenderMAC == expected.MAC && (arp.Operation == packet.RARPRequest) == event.IsMove()
@@ -158,7 +158,7 @@ func TestDueEventPrecedesInput(t *testing.T) {
 	schedule, processes := startProcesses(t)
 	p := processes[0]
 	event := schedule.Events[slices.IndexFunc(schedule.Events, func(event plan.Event) bool { return p.workload.localRacks[event.From] })]
-	probe := packet.Packet{Kind: packet.KindLinkFrame, VNI: schedule.GetKey(event.VM).VNI, Frame: packet.AppendProbe(nil, packet.Probe{}, event.VM.MAC(), event.VM.IP())}
+	probe := packet.Packet{Kind: packet.KindLinkFrame, VNI: schedule.GetKey(event.VM).VNI, Frame: packet.AppendProbe(nil, packet.Probe{}, event.VM.MAC(), schedule.GetIP(event.VM))}
 	p.workload.StartLoad(p.Now, loadWallClock)
 	for _, at := range []time.Duration{event.At - 1, event.At} {
 		p.Now = racktest.Start.Add(at)
