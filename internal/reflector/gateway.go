@@ -132,4 +132,18 @@ func (link *gatewayLink) receivePathReply(now fabric.Instant, relay *peer, paylo
 }
 
 // noteNetworkRecord does nothing if link is nil.
-func (link *gatewayLink) noteNetworkRecord(_, _ *vrf.Record) {}
+func (link *gatewayLink) noteNetworkRecord(previous, record *vrf.Record) {
+	if link != nil {
+		link.NoteNetworkRecord(previous, record)
+	}
+}
+
+func (link *gatewayLink) GetNetworks() *vrf.Table { return link.reflector.GetNetworks() }
+
+func (link *gatewayLink) WriteNetworkRecord(record *vrf.Record) {
+	link.reflector.networks.applyRecord(record, true)
+}
+
+func (link *gatewayLink) IsReflectorReachable(id fabric.RouterID) bool {
+	return fabric.ContainsSorted(link.reflector.topology.Component, id)
+}

@@ -53,6 +53,7 @@ func (r *Reflector) GetNetworks() *vrf.Table { return &r.networks.table }
 func (r *Reflector) RestoreNetworks(records []*vrf.Record) {
 	for _, record := range records {
 		r.networks.table.Merge(record)
+		r.gateway.noteNetworkRecord(nil, record)
 	}
 }
 

@@ -76,6 +76,12 @@ func (r *Router) selectNextHop(now fabric.Instant, q *request, destination netip
 				best = candidate
 			}
 		}
+		if best.kind == hopExternal && prefix.IsSingleIP() {
+			// A speaker withdraws the route of a host only after it has heard of its move into one of our racks.
+			if own := r.findHost(now, q.network, r.findSubnetRecord(q.network, destination), destination); own.isStable && r.isInOwnRack(&own) {
+				return own
+			}
+		}
 		if best.isUsable {
 			// Without an alternative the state of the rack does not matter.
 			_, shorter := r.Networks.FindMatch(q.network, destination, prefix.Bits()-1)
@@ -195,6 +201,11 @@ func (r *Router) findDeclaredVM(now fabric.Instant, q *request, vm fabric.Key, r
 	}
 	hop.kind, hop.isUsable = hopHost, r.hasPath(rack)
 	return hop
+}
+
+func (r *Router) isInOwnRack(hop *nextHop) bool {
+	location, _ := hop.tenant.GetLocation(hop.mac)
+	return !r.Paths.GetOrCreateRack(location).IsThirdParty()
 }
 
 func (r *Router) hasPath(id fabric.RackID) bool {

@@ -32,11 +32,16 @@ var errNotShared = errors.New("the route is in no shared tenant segment")
 // HandlePathChange is the rib.Config.OnPathChange of the speakers. It only records the change. The RIB's
 // best path is no basis, because it may be one that the gateway refuses.
 func (g *Gateway) HandlePathChange(update rib.PathChange) {
-	if update.NLRI.Type() > bgp.RouteMulticast || update.Source == g.routerID {
+	if update.NLRI.Type() == bgp.RouteEthernetSegment || update.Source == g.routerID {
 		return
 	}
 	id := routeKey{speaker: update.Source}
 	update.NLRI.AppendKey(id.nlri[:0])
+	if routeType := update.NLRI.Type(); routeType == bgp.RoutePrefix || routeType == bgp.RouteMACIP {
+		if g.reportRefusal(&update, g.handlePrefixChange(&id, &update)); routeType == bgp.RoutePrefix {
+			return
+		}
+	}
 	replaced := g.importer.macRoutes[id]
 	if g.importer.removeRoute(&id, update.ReceivedAt != 0); update.IsWithdrawn {
 		return
@@ -52,8 +57,12 @@ func (g *Gateway) HandlePathChange(update rib.PathChange) {
 		// The speaker has not repeated the route.
 		added.doubtedAt = replaced.doubtedAt
 	}
+	g.reportRefusal(&update, err)
+}
+
+func (g *Gateway) reportRefusal(update *rib.PathChange, err error) {
 	if err != nil && !errors.Is(err, errNotShared) {
-		g.refuseRoute(fmt.Errorf("type %d from speaker %v: %w", route.Type, update.Source, err))
+		g.refuseRoute(fmt.Errorf("type %d from speaker %v: %w", update.NLRI.Type(), update.Source, err))
 	}
 }
 
@@ -77,6 +86,22 @@ func (g *Gateway) findVTEP(update *rib.PathChange) (*vtep, error) {
 		return nil, errors.New("the route has no VXLAN encapsulation community")
 	}
 	return found, nil
+}
+
+// findSharingVTEP is findVTEP for a route in the shared VNI vni.
+func (g *Gateway) findSharingVTEP(update *rib.PathChange, vni fabric.VNI, tag uint32) (*vtep, error) {
+	from, err := g.findVTEP(update)
+	switch {
+	case err != nil:
+		return nil, err
+	case from.Segments != nil && !from.Segments.Contains(vni):
+		return nil, fmt.Errorf("VNI %d is not in the segments of VTEP %v", vni, from.Address)
+	case !g.hasRouteTarget(update.ExtendedCommunities, vni):
+		return nil, fmt.Errorf("the route of VNI %d lacks the route target %d:%[1]d", vni, g.asn)
+	case tag != 0:
+		return nil, fmt.Errorf("the Ethernet tag is %d, expected 0", tag)
+	}
+	return from, nil
 }
 
 func hasCommunity(list bgp.ExtendedCommunities, expected bgp.ExtendedCommunity) bool {
@@ -120,16 +145,9 @@ func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, update *rib.PathCh
 	if !g.segments.Contains(key.VNI) {
 		return errNotShared
 	}
-	from, err := g.findVTEP(update)
-	switch {
-	case err != nil:
+	from, err := g.findSharingVTEP(update, key.VNI, route.Tag)
+	if err != nil {
 		return err
-	case from.Segments != nil && !from.Segments.Contains(key.VNI):
-		return fmt.Errorf("VNI %d is not in the segments of VTEP %v", key.VNI, from.Address)
-	case !g.hasRouteTarget(update.ExtendedCommunities, key.VNI):
-		return fmt.Errorf("the route of VNI %d lacks the route target %d:%[1]d", key.VNI, g.asn)
-	case route.Tag != 0:
-		return fmt.Errorf("the Ethernet tag is %d, expected 0", route.Tag)
 	}
 	added := &path{key: key, vtep: from, rack: from.Rack, receivedAt: update.ReceivedAt, isStale: update.IsStale}
 	if route.Type == bgp.RouteMulticast {

@@ -41,13 +41,18 @@ func (g *Gateway) replaceMACRoutes(key fabric.Key, previous, current *advertisem
 		g.setRoute(&route, current.nextHop, communities...)
 	}
 	for _, bound := range current.ips {
-		switch route.IP = bound.ip.Addr(); {
-		case isUnchanged && slices.Contains(previous.ips, bound):
-		case route.IP.Is6():
-			g.setRoute(&route, current.nextHop, append(communities, bound.getNeighborFlags())...)
-		default:
-			g.setRoute(&route, current.nextHop, communities...)
+		if isUnchanged && slices.Contains(previous.ips, bound) {
+			continue
 		}
+		route.IP, route.Label2 = bound.ip.Addr(), uint32(current.subnet.l3VNI)
+		extended := communities
+		if route.HasLabel2 = current.subnet.routes(route.IP); route.HasLabel2 {
+			extended = append(extended, g.listRoutingCommunities(current.nextHop, current.subnet.l3VNI)...)
+		}
+		if route.IP.Is6() {
+			extended = append(extended, bound.getNeighborFlags())
+		}
+		g.setRoute(&route, current.nextHop, extended...)
 	}
 }
 

@@ -37,6 +37,8 @@ type advertisement struct {
 	nextHop fabric.RouterID
 	// claimedIP is the Address.IP that exporter.claims counts.
 	claimedIP fabric.IPv4
+	subnet    sharedSubnet
+	prefixes  []prefixRoute
 }
 
 type boundIP struct {
@@ -46,7 +48,7 @@ type boundIP struct {
 
 // hasEqualAttributes reports whether the routes that both have are equal.
 func (left *advertisement) hasEqualAttributes(right *advertisement) bool {
-	return left.rack == right.rack && left.mobility == right.mobility && left.nextHop == right.nextHop
+	return left.rack == right.rack && left.mobility == right.mobility && left.nextHop == right.nextHop && left.subnet == right.subnet
 }
 
 type floodKey struct {
@@ -127,8 +129,14 @@ func (g *Gateway) exportAddress(key fabric.Key) {
 	}
 	if current.nextHop != 0 {
 		current.ips = e.listIPs(g.table.GetTable(key.VNI).Bindings, &record)
+		if routed := g.table.GetNetworks().FindSubnet(key.VNI); routed != nil {
+			current.ips = slices.DeleteFunc(current.ips, func(bound boundIP) bool { return routed.IsGateway(bound.ip.Addr()) })
+			current.subnet = g.findSharedSubnet(key.VNI)
+			current.prefixes = g.listDeclaredRoutes(key, &current)
+		}
 	}
 	g.replaceMACRoutes(key, &previous, &current)
+	g.replacePrefixRoutes(previous.prefixes, current.prefixes)
 	if previous.rack != fabric.NoRack && previous.rack != current.rack {
 		g.removeFromRack(e.racks[previous.rack], key.VNI)
 	}
@@ -193,10 +201,12 @@ func (g *Gateway) countFlooding(key floodKey, isAdded bool) {
 	if isAdded {
 		if counts[key]++; counts[key] == 1 {
 			g.setMulticastRoute(key, true)
+			g.exportSubnetHosting(key, true)
 		}
 	} else if counts[key]--; counts[key] == 0 {
 		delete(counts, key)
 		g.setMulticastRoute(key, false)
+		g.exportSubnetHosting(key, false)
 	}
 }
 
@@ -251,6 +261,8 @@ func (g *Gateway) exportAttachments(rack *exportedRack) {
 	for _, vni := range vnis {
 		if rack.selectNextHop(vni) != previous.selectNextHop(vni) {
 			g.exporter.rescans.add(vni)
+		} else if len(aliases) == 0 || len(previous.aliases) == 0 {
+			g.rescanDeclarations(vni)
 		}
 	}
 }
@@ -269,7 +281,7 @@ func visitChanges(previous, current []fabric.RouterID, visit func(switchID fabri
 	}
 }
 
-// rescanSegment queues the addresses of vni whose next hop is out of date, or whose IPv4 address has a binding.
+// rescanSegment queues the addresses of vni whose next hop or subnet is out of date, or whose IPv4 address has a binding.
 func (g *Gateway) rescanSegment(vni fabric.VNI) {
 	const addressesPerRoute = 8
 	e, segment, nextHops := &g.exporter, g.table.GetTable(vni), map[fabric.RackID]fabric.RouterID{}
@@ -278,12 +290,14 @@ func (g *Gateway) rescanSegment(vni fabric.VNI) {
 		return
 	}
 	e.routeCount += segment.CountLive() / addressesPerRoute
+	subnet := g.findSharedSubnet(vni)
+	g.rescanDeclarations(vni)
 	segment.VisitLive(func(mac fabric.MAC, id fabric.RackID) {
 		if rack, key := e.racks[id], (fabric.Key{VNI: vni, MAC: mac}); rack != nil {
 			if nextHops[id] == 0 {
 				nextHops[id] = rack.selectNextHop(vni)
 			}
-			if e.advertised[key].nextHop != nextHops[id] {
+			if advertised := e.advertised[key]; advertised.nextHop != nextHops[id] || advertised.subnet != subnet {
 				e.addresses.add(key)
 			}
 		}

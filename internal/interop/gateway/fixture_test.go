@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/interop/rib"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -46,6 +47,7 @@ type fixture struct {
 	reflectors    []*testReflector
 	writeCount    int
 	isPartitioned bool
+	networks      vrf.Table
 	// relays is the result of ListRelays. onPathRequest must be set if it is not empty.
 	relays        []fabric.Endpoint
 	onPathRequest func(relay fabric.Endpoint, rack fabric.RackID)
@@ -81,7 +83,7 @@ func newFixture(test failer, reflectorCount int) *fixture {
 
 // startReflector replaces a reflector by one without sessions that has restored the table.
 func (f *fixture) startReflector(index int) {
-	settings := config.Reflector{Router: config.Router{RouterID: 0x0aff0001, ASN: testASN}, Gateway: &config.Gateway{
+	settings := config.Reflector{Router: config.Router{RouterID: 0x0aff0001 + fabric.RouterID(index), ASN: testASN}, Gateway: &config.Gateway{
 		Segments:         config.VNIRanges{{First: testVNI, Last: 400}},
 		VTEPs:            []config.VTEP{{Address: lowVTEP, Rack: lowRack}, {Address: highVTEP, Rack: highRack, Segments: config.VNIRanges{{First: testVNI, Last: 300}}}},
 		EthernetSegments: []config.EthernetSegment{{ESI: testESI, Rack: sharedSegmentRack, VTEPs: []fabric.RouterID{lowVTEP, highVTEP}}},
@@ -103,6 +105,9 @@ func (f *fixture) startReflector(index int) {
 			r.gateway.NoteAddress(f.now, fabric.Key{VNI: vni, MAC: mac}, fabric.NoRack, rack)
 		})
 	}
+	for record := range f.networks.All() {
+		r.gateway.NoteNetworkRecord(nil, record)
+	}
 	f.noteTopology()
 }
 
@@ -120,6 +125,9 @@ func describeRoute(best *rib.PathChange) string {
 	switch {
 	case route.Type == bgp.RouteMulticast:
 		return fmt.Sprint("multicast ", vnis, " via ", nextHop)
+	case route.Type == bgp.RoutePrefix || route.HasLabel2:
+		routerMAC, _ := list.Find(bgp.KindRouterMAC)
+		return fmt.Sprint("routed type ", route.Type, " ", vnis, " ", route.IP, "/", route.PrefixLength, " labels ", route.Label, " ", route.Label2, " ", fabric.MAC(routerMAC.Value()), " via ", nextHop)
 	case route.Type == bgp.RouteMACIP:
 		mobility, _ := list.GetMobility()
 		return fmt.Sprint("mac ", vnis, " ", fabric.DecodeMAC(route.MAC[:]), " ", route.IP, " rack ", rack, " mobility ", mobility, " via ", nextHop)
@@ -205,6 +213,17 @@ func (f *fixture) WriteAddress(now fabric.Instant, record *fabric.Address) error
 		f.visitGateways(func(g *Gateway) { g.NoteAddress(now, record.Key, previous, record.Location()) })
 	}
 	return nil
+}
+
+func (f *fixture) GetNetworks() *vrf.Table { return &f.networks }
+
+func (f *fixture) IsReflectorReachable(id fabric.RouterID) bool { return !f.failed[id] }
+
+func (f *fixture) WriteNetworkRecord(record *vrf.Record) {
+	if previous := f.networks.Get(record.Key); f.networks.Merge(record) {
+		f.writeCount++
+		f.visitGateways(func(g *Gateway) { g.NoteNetworkRecord(previous, record) })
+	}
 }
 
 func (f *fixture) WriteAttachment(record *fabric.Attachment) {

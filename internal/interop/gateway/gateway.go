@@ -14,6 +14,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/interop/rib"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -28,6 +29,7 @@ const (
 
 // Table is the reflector's side. The gateway hears of its own writes like of any other change.
 type Table interface {
+	Networks
 	// GetTable returns nil for an unknown tenant segment.
 	GetTable(vni fabric.VNI) *table.Segment
 	GetExpiredRacks() fabric.ExpiredRacks
@@ -55,7 +57,7 @@ type Speakers interface {
 // Status summarizes a gateway.
 type Status struct {
 	HeardVTEPCount int `json:"heard_vteps"`
-	// ImportedCount counts the type 2 and type 3 routes in use, and ExportedCount the addresses advertised.
+	// ImportedCount counts the routes of types 2, 3 and 5 in use, and ExportedCount the addresses advertised.
 	ImportedCount int `json:"imported_routes"`
 	ExportedCount int `json:"exported_addresses"`
 	PendingCount  int `json:"pending_addresses"`
@@ -74,9 +76,11 @@ type Gateway struct {
 	now      fabric.Instant
 	status   Status
 
-	importer importer
-	exporter exporter
-	cutOff   cutOffState
+	importer  importer
+	exporter  exporter
+	cutOff    cutOffState
+	prefixes  prefixExporter
+	externals prefixImporter
 }
 
 // New returns the gateway of settings, whose Gateway is not nil.
@@ -84,6 +88,11 @@ func New(settings *config.Reflector, fabricTable Table, speakers Speakers, logge
 	return &Gateway{
 		segments: settings.Gateway.Segments, asn: settings.ASN, routerID: settings.RouterID, table: fabricTable, speakers: speakers, logger: logger,
 		importer: newImporter(settings.Gateway), exporter: newExporter(), cutOff: cutOffState{racks: map[fabric.RackID]*cutOffRack{}},
+		prefixes: prefixExporter{hosted: map[fabric.VNI]*hostedSegment{}, declarations: map[fabric.VNI]map[fabric.MAC][]*vrf.Record{}, counts: map[prefixRoute]int{}},
+		externals: prefixImporter{
+			byPath: map[routeKey]*importedPrefix{}, byRoute: map[prefixKey]*importedPrefix{},
+			written: map[fabric.RouterID]map[uint32]*vrf.ExternalRoute{}, inherited: map[int]bool{},
+		},
 	}
 }
 
@@ -139,8 +148,10 @@ func (g *Gateway) NoteTopology() {
 func (g *Gateway) Advance(now fabric.Instant) fabric.Instant {
 	g.now = now
 	deadline := g.importChanges()
+	hasPrefixWork := g.importPrefixes()
+	g.exportSubnets()
 	g.exportChanges()
-	if deadline = min(deadline, g.advanceCutOffRacks()); g.exporter.hasWork() {
+	if deadline = min(deadline, g.advanceCutOffRacks()); hasPrefixWork || g.exporter.hasWork() {
 		return now
 	}
 	return deadline
@@ -148,13 +159,14 @@ func (g *Gateway) Advance(now fabric.Instant) fabric.Instant {
 
 // HasWork reports whether a change has been noted since the last Advance.
 func (g *Gateway) HasWork() bool {
-	return g.importer.isTopologyStale || g.importer.changes.getLength() > 0 || g.exporter.hasWork()
+	return g.importer.isTopologyStale || g.importer.changes.getLength() > 0 || g.exporter.hasWork() ||
+		g.externals.changes.getLength() > 0 || g.prefixes.areSubnetsStale
 }
 
 // GetStatus returns the sizes and counters.
 func (g *Gateway) GetStatus() Status {
 	status := g.status
-	status.ImportedCount, status.ExportedCount = len(g.importer.macRoutes), len(g.exporter.advertised)
+	status.ImportedCount, status.ExportedCount = len(g.importer.macRoutes)+len(g.externals.byPath), len(g.exporter.advertised)
 	status.PendingCount = g.importer.changes.getLength() + g.exporter.addresses.getLength()
 	return status
 }

@@ -67,6 +67,8 @@ type PathChange struct {
 	ReceivedAt fabric.Instant
 	// IsStale means that the path has LLGR_STALE.
 	IsStale bool
+	// Preference is higher for the better path to a prefix. Paths that differ only in the steps after the MED have the same.
+	Preference uint64
 	// Source is the peer that advertised the path, or Config.RouterID for a local route.
 	Source fabric.RouterID
 	// Attributes is encoded, and includes ExtendedCommunities.

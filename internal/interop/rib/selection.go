@@ -27,6 +27,18 @@ func comparePreference(first, second *attributeSet, isHostRoute bool) int {
 	)
 }
 
+// computePreference packs the steps of comparePreference, and then the MED, whatever the neighboring AS. With usesMobility
+// that number takes the place of LOCAL_PREF. Higher values than fit a field count as equal.
+func (set *attributeSet) computePreference(usesMobility bool) uint64 {
+	const maxLength, maxMED = 1<<6 - 1, 1<<22 - 1
+	first := set.rank.localPreference
+	if usesMobility {
+		first = set.rank.mobility
+	}
+	return uint64(convertToInt(set.requirements&requiresLongLived == 0))<<62 | uint64(first)<<30 | uint64(maxLength-min(set.rank.asPathLength, maxLength))<<24 |
+		uint64(3-set.rank.origin&3)<<22 | uint64(maxMED-min(set.rank.med, maxMED))
+}
+
 // compareIdentity is negative if first is the better path by the steps after the MED (RFC 4456 section 9).
 func (rib *RIB) compareIdentity(first, second *attributeSet) int {
 	left, right := rib.sources[first.source], rib.sources[second.source]

@@ -177,7 +177,8 @@ func (rib *RIB) describePath(id pathID, isWithdrawn bool) PathChange {
 	}
 	return PathChange{
 		ReceivedAt: receivedAt, IsStale: set.requirements&requiresLongLived != 0,
-		NLRI: rib.getNLRI(stored), IsWithdrawn: isWithdrawn, Source: rib.sources[stored.source].routerID,
+		Preference: set.computePreference(rib.getNLRI(stored).Type() == bgp.RouteMACIP),
+		NLRI:       rib.getNLRI(stored), IsWithdrawn: isWithdrawn, Source: rib.sources[stored.source].routerID,
 		NextHop: nextHop, Attributes: attributes, ExtendedCommunities: rib.getCommunities(set),
 	}
 }

@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/bgp"
+	"bilvane.example/evpn/internal/core/vrf"
+)
+
+// A subnet is exported for symmetric IRB (RFC 9135) if it and the L3 VNI of its network are both shared. Each switch that
+// hosts it advertises its prefixes. FRR needs such a stable route with the switch's Router's MAC to keep it as a next hop.
+
+// prefixExporter derives type 5 routes from the subnets and the declarations.
+type prefixExporter struct {
+	// hosted holds the tenant segments that have a type 3 route.
+	hosted map[fabric.VNI]*hostedSegment
+	// declarations holds the live records of each VM of a shared tenant segment.
+	declarations map[fabric.VNI]map[fabric.MAC][]*vrf.Record
+	// counts has the number of reasons for each type 5 route.
+	counts map[prefixRoute]int
+	// areSubnetsStale follows a change of any network or subnet, because a conflict concerns others.
+	areSubnetsStale bool
+}
+
+// sharedSubnet is the zero value unless a tenant segment is exported as a subnet.
+type sharedSubnet struct {
+	*vrf.Subnet
+	l3VNI fabric.VNI
+}
+
+type hostedSegment struct {
+	subnet   sharedSubnet
+	switches []fabric.RouterID
+}
+
+type prefixRoute struct {
+	switchID fabric.RouterID
+	l3VNI    fabric.VNI
+	prefix   netip.Prefix
+}
+
+func (g *Gateway) findSharedSubnet(vni fabric.VNI) sharedSubnet {
+	table := g.table.GetNetworks()
+	if subnet := table.FindSubnet(vni); subnet != nil {
+		if l3VNI := table.GetNetwork(subnet.Network).VNI; g.segments.Contains(l3VNI) && table.FindL3Network(l3VNI) == subnet.Network {
+			return sharedSubnet{subnet.Subnet, l3VNI}
+		}
+	}
+	return sharedSubnet{}
+}
+
+// routes reports whether ip gets a host route in the L3 VNI.
+func (subnet sharedSubnet) routes(ip netip.Addr) bool {
+	return subnet.Subnet != nil && subnet.FindGateway(ip).Contains(ip) && !subnet.IsGateway(ip)
+}
+
+func (subnet sharedSubnet) listRoutes(switches ...fabric.RouterID) (routes []prefixRoute) {
+	if subnet.Subnet == nil {
+		return nil
+	}
+	for _, switchID := range switches {
+		for _, gateway := range subnet.Gateways {
+			routes = append(routes, prefixRoute{switchID, subnet.l3VNI, gateway.Masked()})
+		}
+	}
+	return routes
+}
+
+// replacePrefixRoutes advertises first, so that a prefix is never without a route in between.
+func (g *Gateway) replacePrefixRoutes(previous, current []prefixRoute) {
+	counts := g.prefixes.counts
+	for _, route := range current {
+		if counts[route]++; counts[route] == 1 {
+			g.setPrefixRoute(route, true)
+		}
+	}
+	for _, route := range previous {
+		if counts[route]--; counts[route] == 0 {
+			delete(counts, route)
+			g.setPrefixRoute(route, false)
+		}
+	}
+}
+
+// setPrefixRoute uses an RD per switch, so that the reflector passes every path of a prefix.
+func (g *Gateway) setPrefixRoute(exported prefixRoute, isAdvertised bool) {
+	route := bgp.Route{
+		Type: bgp.RoutePrefix, RD: bgp.NewIPv4RD(uint32(exported.switchID), uint16(exported.l3VNI)), Label: uint32(exported.l3VNI),
+		IP: exported.prefix.Addr(), PrefixLength: uint8(exported.prefix.Bits()), Gateway: netip.IPv6Unspecified(),
+	}
+	if route.IP.Is4() {
+		route.Gateway = netip.IPv4Unspecified()
+	}
+	g.setRoute(&route, selectIf(isAdvertised, exported.switchID), g.listRoutingCommunities(exported.switchID, exported.l3VNI)...)
+}
+
+func (g *Gateway) listRoutingCommunities(switchID fabric.RouterID, l3VNI fabric.VNI) []bgp.ExtendedCommunity {
+	return []bgp.ExtendedCommunity{g.getRouteTarget(l3VNI), bgp.NewExtendedCommunity(bgp.KindRouterMAC, uint64(vrf.GetRouterMAC(switchID)))}
+}
+
+// exportSubnetHosting follows the start or the end of the type 3 route of key.
+func (g *Gateway) exportSubnetHosting(key floodKey, isHosted bool) {
+	segment := g.prefixes.hosted[key.vni]
+	if segment == nil {
+		segment = &hostedSegment{subnet: g.findSharedSubnet(key.vni)}
+		g.prefixes.hosted[key.vni] = segment
+		// Its addresses may have been exported under an earlier subnet.
+		if len(g.prefixes.counts) > 0 || segment.subnet.Subnet != nil {
+			g.exporter.rescans.add(key.vni)
+		}
+	}
+	if isHosted {
+		segment.switches = append(segment.switches, key.switchID)
+		g.replacePrefixRoutes(nil, segment.subnet.listRoutes(key.switchID))
+		return
+	}
+	g.replacePrefixRoutes(segment.subnet.listRoutes(key.switchID), nil)
+	if segment.switches = slices.DeleteFunc(segment.switches, func(id fabric.RouterID) bool { return id == key.switchID }); len(segment.switches) == 0 {
+		delete(g.prefixes.hosted, key.vni)
+	}
+}
+
+func (g *Gateway) exportSubnets() {
+	if !g.prefixes.areSubnetsStale {
+		return
+	}
+	g.prefixes.areSubnetsStale = false
+	for _, vni := range slices.Sorted(maps.Keys(g.prefixes.hosted)) {
+		if segment, current := g.prefixes.hosted[vni], g.findSharedSubnet(vni); current != segment.subnet {
+			g.replacePrefixRoutes(segment.subnet.listRoutes(segment.switches...), current.listRoutes(segment.switches...))
+			segment.subnet = current
+			g.exporter.rescans.add(vni)
+		}
+	}
+}
+
+// noteDeclaration adds or removes record, unless it is nil or a tombstone.
+func (g *Gateway) noteDeclaration(record *vrf.Record, isAdded bool) {
+	if record == nil || record.IsWithdrawn() {
+		return
+	}
+	vm, byVNI := record.Value.(*vrf.Declaration).VM, g.prefixes.declarations
+	if !g.segments.Contains(vm.VNI) {
+		return
+	}
+	if byVNI[vm.VNI] == nil {
+		byVNI[vm.VNI] = map[fabric.MAC][]*vrf.Record{}
+	}
+	byMAC := byVNI[vm.VNI]
+	if byMAC[vm.MAC] = slices.DeleteFunc(byMAC[vm.MAC], func(other *vrf.Record) bool { return other == record }); isAdded {
+		byMAC[vm.MAC] = append(byMAC[vm.MAC], record)
+	} else if len(byMAC[vm.MAC]) == 0 {
+		delete(byMAC, vm.MAC)
+	}
+	g.exporter.addresses.add(vm)
+}
+
+// listDeclaredRoutes returns the routes for the prefixes of the VM with key, whose other fields current has.
+func (g *Gateway) listDeclaredRoutes(key fabric.Key, current *advertisement) (routes []prefixRoute) {
+	if current.subnet.Subnet == nil || len(g.exporter.racks[current.rack].aliases) == 0 {
+		return nil
+	}
+	for _, record := range g.prefixes.declarations[key.VNI][key.MAC] {
+		for _, prefix := range record.ListPrefixes() {
+			if fabric.RackID(record.Owner) == current.rack {
+				routes = append(routes, prefixRoute{current.nextHop, current.subnet.l3VNI, prefix})
+			}
+		}
+	}
+	return routes
+}
+
+// rescanDeclarations queues the VMs of vni that have prefixes.
+func (g *Gateway) rescanDeclarations(vni fabric.VNI) {
+	for _, mac := range slices.Sorted(maps.Keys(g.prefixes.declarations[vni])) {
+		g.exporter.addresses.add(fabric.Key{VNI: vni, MAC: mac})
+	}
+}

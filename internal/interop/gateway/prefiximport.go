@@ -1,0 +1,231 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/bgp"
+	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/interop/rib"
+)
+
+// Each gateway writes the routes that it has received into slots of its own, and the switches use those of all. An imported
+// route is never exported. It needs no network to exist, so the order of arrival does not matter.
+
+// Networks is the reflector's table of networks.
+type Networks interface {
+	GetNetworks() *vrf.Table
+	WriteNetworkRecord(record *vrf.Record)
+	// IsReflectorReachable reports whether this reflector exchanges changes with id.
+	IsReflectorReachable(id fabric.RouterID) bool
+}
+
+// prefixImporter writes the external routes.
+type prefixImporter struct {
+	byPath  map[routeKey]*importedPrefix
+	byRoute map[prefixKey]*importedPrefix
+	// slots has nil for each of freeSlots. It covers every record of this gateway.
+	slots     []*importedPrefix
+	freeSlots []int
+	changes   workQueue[*importedPrefix]
+	// written holds the live records of each gateway.
+	written map[fabric.RouterID]map[uint32]*vrf.ExternalRoute
+	// inherited holds the slots whose record is from an earlier process, until the speaker has repeated its routes.
+	inherited map[int]bool
+}
+
+type prefixKey struct {
+	vni    fabric.VNI
+	prefix netip.Prefix
+	vtep   fabric.RouterID
+}
+
+func getPrefixKey(route *vrf.ExternalRoute) prefixKey {
+	return prefixKey{route.VNI, route.Prefix, route.VTEP}
+}
+
+// importedPrefix has the paths of one prefix to one VTEP, under any RD and from any speaker.
+type importedPrefix struct {
+	key   prefixKey
+	slot  int
+	paths []prefixPath
+}
+
+type prefixPath struct {
+	id    routeKey
+	route *vrf.ExternalRoute
+}
+
+// handlePrefixChange imports a type 5 route, or the host route of a type 2 route with a second label.
+func (g *Gateway) handlePrefixChange(id *routeKey, update *rib.PathChange) error {
+	im := &g.externals
+	if entry := im.byPath[*id]; entry != nil {
+		delete(im.byPath, *id)
+		entry.paths = slices.DeleteFunc(entry.paths, func(path prefixPath) bool { return path.id == *id })
+		g.importer.countRoute(g.importer.vteps[entry.key.vtep], id.speaker, -1)
+		im.changes.add(entry)
+	}
+	if update.IsWithdrawn {
+		return nil
+	}
+	route, err := g.convertPrefixRoute(update)
+	if err != nil {
+		return err
+	}
+	entry := im.getOrCreateEntry(getPrefixKey(route))
+	im.byPath[*id], entry.paths = entry, append(entry.paths, prefixPath{*id, route})
+	g.importer.countRoute(g.importer.vteps[route.VTEP], id.speaker, 1)
+	delete(im.inherited, entry.slot)
+	im.changes.add(entry)
+	return nil
+}
+
+func (im *prefixImporter) getOrCreateEntry(key prefixKey) *importedPrefix {
+	if entry := im.byRoute[key]; entry != nil {
+		return entry
+	}
+	entry := &importedPrefix{key: key, slot: len(im.slots)}
+	for last := len(im.freeSlots) - 1; last >= 0 && entry.slot == len(im.slots); last-- {
+		if slot := im.freeSlots[last]; im.slots[slot] == nil {
+			entry.slot = slot
+		}
+		im.freeSlots = im.freeSlots[:last]
+	}
+	im.setSlot(entry)
+	return entry
+}
+
+func (im *prefixImporter) setSlot(entry *importedPrefix) {
+	for len(im.slots) <= entry.slot {
+		if im.slots = append(im.slots, nil); len(im.slots) <= entry.slot {
+			im.freeSlots = append(im.freeSlots, len(im.slots)-1)
+		}
+	}
+	if im.slots[entry.slot] = entry; im.byRoute[entry.key] == nil {
+		im.byRoute[entry.key] = entry
+	}
+}
+
+func (g *Gateway) convertPrefixRoute(update *rib.PathChange) (*vrf.ExternalRoute, error) {
+	route := update.NLRI.Decode()
+	routerMAC, _ := update.ExtendedCommunities.Find(bgp.KindRouterMAC)
+	converted := &vrf.ExternalRoute{VNI: fabric.VNI(route.Label), RouterMAC: fabric.MAC(routerMAC.Value()), Preference: update.Preference}
+	if route.Type == bgp.RouteMACIP {
+		if converted.VNI, route.PrefixLength = fabric.VNI(route.Label2), uint8(route.IP.BitLen()); !route.HasLabel2 || !vrf.IsRoutable(route.IP) {
+			return nil, errNotShared
+		}
+	} else if !route.Gateway.IsUnspecified() {
+		// The label of such a route may be zero (RFC 9136 section 3.1).
+		converted.GatewayIP, converted.VNI = route.Gateway, cmp.Or(converted.VNI, g.findSharedTarget(update.ExtendedCommunities))
+	}
+	if !g.segments.Contains(converted.VNI) {
+		return nil, errNotShared
+	}
+	from, err := g.findSharingVTEP(update, converted.VNI, route.Tag)
+	if err != nil {
+		return nil, err
+	}
+	converted.Prefix, converted.VTEP = netip.PrefixFrom(route.IP, int(route.PrefixLength)).Masked(), from.Address
+	if err := converted.Validate(); err != nil {
+		return nil, fmt.Errorf("%v: %w", converted.Prefix, err)
+	}
+	return converted, nil
+}
+
+// findSharedTarget returns the first shared VNI that communities has the route target of, or zero.
+func (g *Gateway) findSharedTarget(communities bgp.ExtendedCommunities) fabric.VNI {
+	for index := range communities.Len() {
+		for _, vni := range [...]fabric.VNI{fabric.VNI(communities.At(index)), fabric.VNI(uint16(communities.At(index)))} {
+			if g.segments.Contains(vni) && g.hasRouteTarget(communities, vni) {
+				return vni
+			}
+		}
+	}
+	return 0
+}
+
+// noteExternalRoute follows the merge of a record of any gateway.
+func (g *Gateway) noteExternalRoute(record *vrf.Record) {
+	im, writer, slot := &g.externals, fabric.RouterID(record.Owner), int(record.Index)
+	route, isLive := record.Value.(*vrf.ExternalRoute)
+	if im.written[writer] == nil {
+		im.written[writer] = map[uint32]*vrf.ExternalRoute{}
+	}
+	if im.written[writer][record.Index] = route; !isLive {
+		delete(im.written[writer], record.Index)
+	}
+	switch {
+	case writer != g.routerID:
+	case slot < len(im.slots) && im.slots[slot] != nil:
+		im.changes.add(im.slots[slot])
+	case isLive:
+		im.setSlot(&importedPrefix{key: getPrefixKey(route), slot: slot})
+		im.inherited[slot], g.importer.isTopologyStale = true, true
+	}
+}
+
+// importPrefixes reports whether work remains.
+func (g *Gateway) importPrefixes() (hasWork bool) {
+	im := &g.externals
+	for budget := workBudget; budget > 0 && im.changes.getLength() > 0; budget-- {
+		entry := im.changes.takeFirst()
+		switch {
+		case im.slots[entry.slot] != entry || im.inherited[entry.slot]:
+		case len(entry.paths) > 0:
+			best := slices.MaxFunc(entry.paths, func(left, right prefixPath) int { return cmp.Compare(left.route.Preference, right.route.Preference) })
+			g.writeSlot(g.routerID, uint32(entry.slot), best.route)
+		default:
+			g.writeSlot(g.routerID, uint32(entry.slot), nil)
+			if im.slots[entry.slot], im.freeSlots = nil, append(im.freeSlots, entry.slot); im.byRoute[entry.key] == entry {
+				delete(im.byRoute, entry.key)
+			}
+		}
+	}
+	return im.changes.getLength() > 0
+}
+
+func (g *Gateway) writeSlot(writer fabric.RouterID, slot uint32, value vrf.Value) {
+	table, key := g.table.GetNetworks(), vrf.Key{Kind: vrf.KindExternalRoute, Owner: uint64(writer), Index: slot}
+	if !vrf.IsEqual(table.GetValue(key), value) {
+		g.table.WriteNetworkRecord(table.MakeSuccessor(g.table.GetFabricTime(g.now), key, value))
+	}
+}
+
+// auditPrefixes follows importTopology. It withdraws the records of an earlier process, and of a gateway that is out of
+// reach, once this one has the routes of their VTEP. That gateway writes them again when it returns.
+func (g *Gateway) auditPrefixes() {
+	im := &g.externals
+	for _, slot := range slices.Sorted(maps.Keys(im.inherited)) {
+		if from := g.importer.vteps[im.slots[slot].key.vtep]; from == nil || from.isGone || from.session == rib.SourceSynchronized {
+			delete(im.inherited, slot)
+			im.changes.add(im.slots[slot])
+		}
+	}
+	for _, writer := range slices.Sorted(maps.Keys(im.written)) {
+		if g.table.IsReflectorReachable(writer) || writer == g.routerID {
+			continue
+		}
+		for _, slot := range slices.Sorted(maps.Keys(im.written[writer])) {
+			if from := g.importer.vteps[im.written[writer][slot].VTEP]; from != nil && from.session == rib.SourceSynchronized {
+				g.writeSlot(writer, slot, nil)
+			}
+		}
+	}
+}
+
+// NoteNetworkRecord reports that record has replaced previous, which may be nil.
+func (g *Gateway) NoteNetworkRecord(previous, record *vrf.Record) {
+	switch record.Kind {
+	case vrf.KindDeclaration:
+		g.noteDeclaration(previous, false)
+		g.noteDeclaration(record, true)
+	case vrf.KindExternalRoute:
+		g.noteExternalRoute(record)
+	default:
+		g.prefixes.areSubnetsStale = true
+	}
+}
