@@ -71,6 +71,8 @@ type NetworkFilter struct {
 	Network string `json:"network,omitempty"`
 	// VNI is the L3 VNI, or that of a subnet.
 	VNI fabric.VNI `json:"vni,omitempty"`
+	// Limit bounds the length of the result, unless it is zero.
+	Limit int `json:"limit,omitempty"`
 }
 
 // RouteFilter selects routes.
@@ -78,8 +80,9 @@ type RouteFilter struct {
 	NetworkFilter
 	// IP selects the longest prefix of each network that contains it.
 	IP netip.Addr `json:"ip,omitzero"`
-	// Limit bounds the result, unless it is zero.
-	Limit int `json:"limit,omitempty"`
+	// Type and MAC select those fields of Route.
+	Type RouteType  `json:"type,omitempty"`
+	MAC  fabric.MAC `json:"mac,omitzero"`
 }
 
 // RouteType tells where the packets of a Route go.

@@ -102,3 +102,8 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The data directory of {{ $labels.node }} has {{ $value | humanizePercentage }} of its file system left."}
+      - alert: EVPNNetworkConflict
+        expr: max(evpn_reflector_routing_conflicts) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} VNIs are not routed, because their definitions conflict. Run 'evpn network list', and remove one of each pair."}

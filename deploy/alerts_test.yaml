@@ -178,3 +178,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: The reflectors form 2 groups that do not reach each other. Run 'evpn show status'.}
+
+  - name: network conflict
+    interval: 1m
+    input_series:
+      - {series: 'evpn_reflector_routing_conflicts{node="rr-1"}', values: 0 0 2x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: EVPNNetworkConflict}
+      - eval_time: 4m
+        alertname: EVPNNetworkConflict
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "2 VNIs are not routed, because their definitions conflict. Run 'evpn network list', and remove one of each pair."}

@@ -32,6 +32,9 @@ func TestGuestsAreRoutedBetweenSubnets(t *testing.T) {
 		web.waitForText(commandLine, expected)
 	}
 	web.waitForText("ping -c 1 -W 5 10.0.1.99", "Destination Host Unreachable")
+	nodes.waitForOutput("trace 10.0.2.12 10.0.1.11 --admin .", "route 10.0.1.0/24 to subnet 100")
+	nodes.waitForOutput("trace fd00:2::12 fd00:1::11 --admin .", "delivers into rack 2")
+	nodes.waitForOutput("trace 10.0.2.12 10.9.9.9 --admin .", "DROP no_route")
 
 	// A guest that claims the gateway's address takes nothing, also within its rack.
 	database.waitForPing("10.0.1.1")
@@ -135,6 +138,8 @@ func TestPrefixesBehindGuests(t *testing.T) {
 		return first.countEchoRequests() > firstCount && second.countEchoRequests() > secondCount
 	})
 	nodes.migrateGuest(2, 2, 1)
+	nodes.waitForOutput("locate 10.244.7.1 --admin .", "prefixes  10.244.0.0/16")
+	nodes.waitForOutput("show routes --network blue"+atReflector, "VM 02:00:00:00:00:02 in rack 1 of blue")
 	count := first.countEchoRequests()
 	for index := range 16 {
 		client.waitForPing(fmt.Sprint("10.244.7.", 1+index))

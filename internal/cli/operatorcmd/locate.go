@@ -74,6 +74,15 @@ func writeLocation(output io.Writer, nodes *operator.Fabric, location *operator.
 		fmt.Sprintf("  ESI       %s", formatValue(location.ESI)),
 		fmt.Sprintf("  sequence  %d (MAC mobility %s)", location.Sequence, fabric.FormatMobility(location.Mobility)),
 	}
+	if membership := location.Membership; membership != nil {
+		lines = append(lines, fmt.Sprintf("  network   %s, gateway %s", membership.Network, joinValues(membership.Subnet.Gateways)))
+		if membership.Subnet.Conflict != "" {
+			lines = append(lines, "  NOT ROUTED "+membership.Subnet.Conflict)
+		}
+	}
+	if len(location.Prefixes) > 0 {
+		lines = append(lines, "  prefixes  "+joinValues(location.Prefixes))
+	}
 	for _, member := range location.Members {
 		line := "  switch    " + nodes.GetName(member.Switch) + ": " + formatMembers([]api.MemberInfo{member})
 		if member.Switch == location.DesignatedForwarder {

@@ -151,18 +151,20 @@ func newListNetworksCommand(options *queryOptions) *cobra.Command {
 		return runQuery(command, nodes, targets, client.Bind(api.ListNetworks, filter), func(answers []nodeAnswer[[]api.Network]) error {
 			rows := make([]nodeAnswer[[][]field], len(answers))
 			for index, answer := range answers {
+				reportTruncation(command, len(answer.Result), filter.Limit)
 				rows[index] = nodeAnswer[[][]field]{Node: answer.Node, Result: formatNetworks(answer.Result)}
 			}
 			return writeTable(command.OutOrStdout(), groupRows(rows, func(row []field) []field { return row }, len(targets) > 1))
 		}, func(answers []nodeAnswer[[]api.Network]) error { return checkNetworks(answers, filter) })
 	})
 	command.Flags().Uint32Var((*uint32)(&filter.VNI), "vni", 0, "only the networks with this subnet or L3 VNI `number`")
+	command.Flags().IntVar(&filter.Limit, "limit", 1000, "list at most `N` networks, or all with 0")
 	return command
 }
 
 // checkNetworks returns an error for a conflict, and if a filter has matched nothing.
 func checkNetworks(answers []nodeAnswer[[]api.Network], filter api.NetworkFilter) error {
-	isMatched := filter == api.NetworkFilter{}
+	isMatched := filter.Network == "" && filter.VNI == 0
 	for _, answer := range answers {
 		for _, network := range answer.Result {
 			isMatched = true

@@ -39,6 +39,8 @@ type routeEntry struct {
 	NextHops []fabric.RouterID `json:"next_hops"`
 	ESI      string            `json:"esi"`
 	Sequence fabric.Sequence   `json:"sequence"`
+	// Route is set for type 5.
+	Route *api.Route `json:"route,omitempty"`
 }
 
 func addAddressFlags(command *cobra.Command, filter *api.AddressFilter) {
@@ -155,15 +157,16 @@ func newShowVNICommand(options *queryOptions) *cobra.Command {
 func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 	var filter api.AddressFilter
 	var routeTypes []int
+	var network string
 	command := options.withFabric(&cobra.Command{
 		Use:     "routes",
-		Short:   "Show EVPN routes of types 1 to 4",
-		Example: "  evpn show routes --rack 1\n  evpn show routes --vni 3 --node switch-0\n  evpn show routes --type 1,4",
+		Short:   "Show EVPN routes of types 1 to 5",
+		Example: "  evpn show routes --rack 1\n  evpn show routes --vni 3 --node switch-0\n  evpn show routes --type 1,4\n  evpn show routes --network blue",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
 		for _, routeType := range routeTypes {
-			if routeType < routeTypeAutoDiscovery || routeType > routeTypeEthernetSegment {
-				return fmt.Errorf("--type: %d is not stored: expected 1 to 4", routeType)
+			if routeType < routeTypeAutoDiscovery || routeType > routeTypePrefix {
+				return fmt.Errorf("--type: %d is not stored: expected 1 to 5", routeType)
 			}
 		}
 		targets, err := options.selectTable(command.Context(), nodes)
@@ -171,6 +174,12 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 			return err
 		}
 		return showRows(command, nodes, targets, func(nodeClient *client.Client, ctx context.Context) (routes []routeEntry, err error) {
+			if slices.Contains(routeTypes, routeTypePrefix) {
+				routes, err = listPrefixRoutes(ctx, nodeClient, filter, network)
+				if reportTruncation(command, len(routes), filter.Limit); err != nil || network != "" {
+					return routes, err
+				}
+			}
 			var entries []macEntry
 			var segments []api.EthernetSegmentInfo
 			if slices.Contains(routeTypes, routeTypeMACIP) || slices.Contains(routeTypes, routeTypeMulticast) {
@@ -181,11 +190,13 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 			if filter.VNI != 0 {
 				segments = nil
 			}
-			return slices.DeleteFunc(listRoutes(entries, segments), func(route routeEntry) bool { return !slices.Contains(routeTypes, route.Type) }), err
+			return slices.DeleteFunc(append(listRoutes(entries, segments), routes...), func(route routeEntry) bool { return !slices.Contains(routeTypes, route.Type) }), err
 		}, formatRoute, errors.New("no route matches"))
 	})
 	addAddressFlags(command, &filter)
-	command.Flags().IntSliceVar(&routeTypes, "type", []int{routeTypeAutoDiscovery, routeTypeMACIP, routeTypeMulticast, routeTypeEthernetSegment}, "route `types` to list")
+	command.Flags().IntSliceVar(&routeTypes, "type", []int{routeTypeAutoDiscovery, routeTypeMACIP, routeTypeMulticast, routeTypeEthernetSegment, routeTypePrefix}, "route `types` to list")
+	command.Flags().StringVar(&network, "network", "", "only the type 5 routes of the network with this `name` or ID")
+	command.MarkFlagsMutuallyExclusive("network", "type")
 	return command
 }
 
@@ -233,6 +244,9 @@ func formatMACEntry(entry macEntry) []field {
 }
 
 func formatRoute(route routeEntry) []field {
+	if route.Route != nil {
+		return []field{{"network", route.Network}, {"vni", route.VNI}, {"next_hop", describeRoute(route.Route) + " of " + route.Route.Network}, {"esi", ""}, {"sequence", ""}}
+	}
 	return []field{{"network", route.Network}, {"vni", route.VNI}, {"next_hop", joinValues(route.NextHops)}, {"esi", route.ESI}, {"sequence", route.Sequence}}
 }
 

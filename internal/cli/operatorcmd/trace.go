@@ -28,7 +28,7 @@ func newTraceCommand() *cobra.Command {
 		Use:   "trace SOURCE [DESTINATION]",
 		Short: "Follow a unicast or a broadcast through the switches' live tables",
 		Long: `Follow a UDP datagram between two VMs, given by MAC or IP address, through the forwarding code
-and the live tables of each switch, and check the ports at both ends. Without DESTINATION it is a broadcast.
+and the live tables of each switch, and check the ports at both ends. An IP outside the subnet of SOURCE is routed. Without DESTINATION it is a broadcast.
 The datagram is not sent. Each of the two guests gets an ARP or neighbor probe, and --size probes the underlay.
 The IP addresses select among equal paths, so give those of the real flow, both of one IP version.
 
@@ -85,6 +85,10 @@ func explainDrop(reason string) string {
 		return "the tenant segment is not in the link's segments, or the third-party switch has no type 3 route in it"
 	case "vxlan_disabled":
 		return "the switch lacks the setting vxlan: true, which traffic with a third-party switch needs"
+	case "no_route":
+		return "the network has no route to the destination, or the source's tenant segment is not routed"
+	case "wrong_network":
+		return "the switch has the destination's tenant segment in another network than the ingress, or in none"
 	case "unknown_source":
 		return "the switch does not know the sender of the tunnel packet"
 	}
@@ -142,6 +146,12 @@ func summarizeDrops(trace *operator.Trace) string {
 
 func writeTrace(output io.Writer, nodes *operator.Fabric, trace *operator.Trace) error {
 	lines := []string{fmt.Sprintf("%v in rack %d -> %v, VNI %d", trace.Source.MAC, trace.Source.Rack, trace.Destination, trace.Source.VNI)}
+	if routing := trace.Routing; routing != nil {
+		lines = append(lines, fmt.Sprintf("the ingress routes to %v in network %s", routing.DestinationIP, routing.Network))
+		for _, route := range routing.Routes {
+			lines = append(lines, fmt.Sprintf("route %v to %s", route.Prefix, describeRoute(&route)))
+		}
+	}
 	if trace.IngressError != "" {
 		lines = append(lines, "the rack's links are as a reflector has them: "+trace.IngressError)
 	}

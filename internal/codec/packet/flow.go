@@ -1,8 +1,9 @@
 package packet
 
 import (
-	"bilvane.example/evpn/internal/core/vrf"
 	"encoding/binary"
+
+	"bilvane.example/evpn/internal/core/vrf"
 )
 
 // IP protocol numbers.

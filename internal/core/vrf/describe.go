@@ -3,6 +3,7 @@ package vrf
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"net/netip"
 	"slices"
@@ -39,37 +40,72 @@ func (table *Table) DescribeNetwork(id NetworkID) api.Network {
 	return info
 }
 
-// selectNetworks returns the live networks that match filter, by name and then ID.
-func (table *Table) selectNetworks(filter api.NetworkFilter) (ids []NetworkID) {
-	var named NetworkID
+// listNamed returns the live networks whose name or ID is name.
+func (table *Table) listNamed(name string) (ids []NetworkID) {
+	for _, record := range table.byName[name] {
+		ids = append(ids, NetworkID(record.Owner))
+	}
+	var id NetworkID
+	if id.UnmarshalText([]byte(name)) == nil && table.GetNetwork(id) != nil && !slices.Contains(ids, id) {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// selectNetworks returns the live networks that match filter, by name and then ID. With hasRoutes it may omit those
+// without a declaration or an external route.
+func (table *Table) selectNetworks(filter api.NetworkFilter, hasRoutes bool) (ids []NetworkID) {
 	switch {
 	case filter.VNI != 0:
-		ids = table.ListClaimants(filter.VNI)
-	case filter.Network == "":
-		ids = slices.Collect(maps.Keys(table.networks))
+		named := table.listNamed(filter.Network)
+		ids = slices.DeleteFunc(table.ListClaimants(filter.VNI), func(id NetworkID) bool { return filter.Network != "" && !slices.Contains(named, id) })
+	case filter.Network != "":
+		return table.listNamed(filter.Network)
+	case hasRoutes:
+		for vni := range table.routesByVNI {
+			ids = append(ids, table.ListClaimants(vni)...)
+		}
 	default:
-		for _, record := range table.byName[filter.Network] {
-			ids = append(ids, NetworkID(record.Owner))
+		for _, name := range selectFirst(maps.Keys(table.byName), filter.Limit) {
+			for _, record := range table.byName[name] {
+				ids = append(ids, NetworkID(record.Owner))
+			}
 		}
+		return ids
 	}
-	if named.UnmarshalText([]byte(filter.Network)) == nil && filter.VNI == 0 {
-		ids = append(ids, named)
-	}
-	names := make(map[NetworkID]string, len(ids))
-	for _, id := range ids {
-		if network := table.GetNetwork(id); network != nil && (filter.Network == "" || filter.Network == network.Name || id == named) {
-			names[id] = network.Name
-		}
-	}
-	return slices.SortedFunc(maps.Keys(names), func(left, right NetworkID) int {
-		return cmp.Or(cmp.Compare(names[left], names[right]), cmp.Compare(left, right))
+	slices.SortFunc(ids, func(left, right NetworkID) int {
+		return cmp.Or(cmp.Compare(table.GetNetwork(left).Name, table.GetNetwork(right).Name), cmp.Compare(left, right))
 	})
+	return slices.Compact(ids)
+}
+
+// selectFirst returns the lowest limit names in ascending order, or all if limit is zero. It sorts little more than those.
+func selectFirst(names iter.Seq[string], limit int) (first []string) {
+	bound := ""
+	for name := range names {
+		if bound != "" && name > bound {
+			continue
+		}
+		if first = append(first, name); len(first) == 2*limit {
+			slices.Sort(first)
+			first, bound = first[:limit], first[limit-1]
+		}
+	}
+	slices.Sort(first)
+	return truncate(first, limit)
+}
+
+func truncate[Element any](list []Element, limit int) []Element {
+	if limit > 0 && len(list) > limit {
+		return list[:limit]
+	}
+	return list
 }
 
 // DescribeNetworks is the result of api.ListNetworks.
 func (table *Table) DescribeNetworks(filter api.NetworkFilter) []api.Network {
 	networks := []api.Network{}
-	for _, id := range table.selectNetworks(filter) {
+	for _, id := range truncate(table.selectNetworks(filter, false), filter.Limit) {
 		networks = append(networks, table.DescribeNetwork(id))
 	}
 	return networks
@@ -78,20 +114,28 @@ func (table *Table) DescribeNetworks(filter api.NetworkFilter) []api.Network {
 // DescribeRoutes is the result of api.ListRoutes.
 func (table *Table) DescribeRoutes(filter api.RouteFilter) []api.Route {
 	routes := []api.Route{}
-	for _, id := range table.selectNetworks(filter.NetworkFilter) {
-		if filter.IP.IsValid() {
-			prefix, records := table.FindMatch(id, filter.IP.Unmap(), filter.IP.Unmap().BitLen())
-			routes = append(routes, table.describePrefix(id, prefix, records)...)
+	addPrefix := func(id NetworkID, prefix netip.Prefix, records []*Record) (hasRoom bool) {
+		routes = append(routes, slices.DeleteFunc(table.describePrefix(id, prefix, records), func(route api.Route) bool {
+			return filter.Type != "" && route.Type != filter.Type || filter.MAC != 0 && route.MAC != filter.MAC
+		})...)
+		return filter.Limit <= 0 || len(routes) < filter.Limit
+	}
+	for _, id := range table.selectNetworks(filter.NetworkFilter, filter.Type == api.RouteVM || filter.Type == api.RouteExternal) {
+		hasRoom := true
+		if address := filter.IP.Unmap(); address.IsValid() {
+			prefix, records := table.FindMatch(id, address, address.BitLen())
+			hasRoom = addPrefix(id, prefix, records)
 		} else {
-			for prefix, records := range table.getRoutes(id).AllSorted() {
-				routes = append(routes, table.describePrefix(id, prefix, records)...)
-			}
+			table.getRoutes(id).AllSorted()(func(prefix netip.Prefix, records []*Record) bool {
+				hasRoom = addPrefix(id, prefix, records)
+				return hasRoom
+			})
 		}
-		if filter.Limit > 0 && len(routes) >= filter.Limit {
-			return routes[:filter.Limit]
+		if !hasRoom {
+			break
 		}
 	}
-	return routes
+	return truncate(routes, filter.Limit)
 }
 
 // describePrefix omits the copies of an external route that further gateways have written.

@@ -76,7 +76,7 @@ func (r *Router) searchHost(now fabric.Instant, network vrf.NetworkID, hop *next
 // holdFrame queues q until hop is resolved. A cut-off switch would get no record, so it holds nothing.
 func (r *Router) holdFrame(now fabric.Instant, q *request, hop *nextHop) {
 	if r.IsTracing || !r.IsOnline && r.IsLearning || now.Sub(q.arrivedAt) >= searchTimeout {
-		r.rejectFrame(now, q, node.DropUnknownAddress, packet.ICMPHostUnreachable)
+		r.dropFrame(now, q.frame, node.DropUnknownAddress)
 		return
 	}
 	queue, current := &r.pending, r.searchHost(now, q.network, hop)
@@ -135,10 +135,14 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 	delete(queue.byKey, current.key)
 	queue.addUsage(current.network, -1, -len(current.frames))
 	for index := range current.frames {
-		if q := &current.frames[index]; isExpired {
-			r.rejectFrame(now, q, node.DropUnknownAddress, packet.ICMPHostUnreachable)
-		} else {
+		switch q := &current.frames[index]; {
+		case !isExpired:
 			r.route(now, q)
+		case isResolved && r.IsOnline:
+			r.rejectFrame(now, q, node.DropUnknownAddress, packet.ICMPHostUnreachable)
+		default:
+			// The host may well exist, and an error would abort its connections.
+			r.dropFrame(now, q.frame, node.DropUnknownAddress)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"bilvane.example/evpn/api"
@@ -26,6 +27,9 @@ var ErrIncomplete = errors.New("the list is incomplete")
 type Location struct {
 	// AddressInfo is the highest version on any node that was asked.
 	api.AddressInfo
+	// Membership is nil unless the tenant segment is a subnet. Prefixes are those behind the VM.
+	Membership *Membership    `json:"network,omitempty"`
+	Prefixes   []netip.Prefix `json:"prefixes,omitempty"`
 	// Changes holds the recent changes, newest first.
 	Changes []api.AddressChange `json:"changes"`
 	// AskedCount counts the nodes that were asked, and HolderCount those that should hold the address.
@@ -87,6 +91,11 @@ func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExha
 			}
 		}
 	}
+	if errors.Is(err, ErrNotFound) {
+		if owners := f.findPrefixOwners(ctx, source, filter); len(owners) > 0 {
+			records, filter.IP, err = owners, fabric.IP{}, nil
+		}
+	}
 	if len(records) > maxMatches {
 		isLive := func(record fabric.Address) bool { return !record.IsWithdrawn() }
 		records = slices.Concat(
@@ -142,6 +151,9 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 		}
 	}
 	if err != nil {
+		return location, err
+	}
+	if err := f.addMembership(ctx, source, &location); err != nil {
 		return location, err
 	}
 	location.AskedCount = len(answers)

@@ -43,6 +43,8 @@ type Hop struct {
 type Trace struct {
 	Source      fabric.Address `json:"source"`
 	Destination fabric.MAC     `json:"destination"`
+	// Routing is nil unless Destination is the gateway.
+	Routing *Routing `json:"routing,omitempty"`
 	// IsFromThirdParty means that the hops begin with the arrival of the source's VXLAN.
 	IsFromThirdParty bool `json:"from_third_party,omitempty"`
 	// IngressError names the rack processes that did not answer, if the ingress was taken from the attachments instead.
@@ -69,12 +71,16 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	frame, err := f.buildFrame(ctx, source, &flow, origin)
+	routing, err := f.findRouting(ctx, source, &flow, origin)
+	if err != nil {
+		return nil, err
+	}
+	frame, err := f.buildFrame(ctx, source, &flow, origin, routing != nil)
 	if err != nil {
 		return nil, err
 	}
 	datagram := packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: origin.Rack, VNI: origin.VNI, Frame: frame})
-	trace := &Trace{Source: origin, Destination: packet.GetDestination(frame), IsComplete: true}
+	trace := &Trace{Source: origin, Destination: packet.GetDestination(frame), Routing: routing, IsComplete: true}
 	destination := fabric.Key{VNI: origin.VNI, MAC: trace.Destination}
 	var reachedRacks []fabric.RackID
 	if flow.Ingress == nil {
@@ -92,7 +98,10 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 		}
 		reachedRacks = f.traceSwitches(ctx, trace, ingresses, datagram)
 	}
-	if len(reachedRacks) > 0 && !destination.MAC.IsMulticast() && destination != origin.Key {
+	if len(reachedRacks) > 0 && routing != nil {
+		destination = f.findReceiver(ctx, source, routing, reachedRacks[0])
+	}
+	if len(reachedRacks) > 0 && destination.MAC != 0 && !destination.MAC.IsMulticast() && destination != origin.Key {
 		f.tracePort(ctx, trace, reachedRacks[0], destination)
 	}
 	if flow.Size > 0 {

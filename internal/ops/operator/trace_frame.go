@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/vrf"
 )
 
 // limitedBroadcastIP is 255.255.255.255.
@@ -18,14 +19,17 @@ func isIPv6(ip fabric.IP) bool { return ip != fabric.IP{} && ip.Addr().Is6() }
 
 // buildFrame returns the frame of flow, whose source has the record origin. The flow hash covers the IP
 // addresses, so the frame has those that flow gives. Only an endpoint given by MAC gets its IP from source.
-func (f *Fabric) buildFrame(ctx context.Context, source *Node, flow *Flow, origin fabric.Address) ([]byte, error) {
+func (f *Fabric) buildFrame(ctx context.Context, source *Node, flow *Flow, origin fabric.Address, isRouted bool) ([]byte, error) {
 	sender, err := ParseAddress(flow.Source, origin.VNI)
 	if err != nil {
 		return nil, err
 	}
 	var receiver api.AddressFilter
 	target := fabric.Address{Key: fabric.Key{MAC: fabric.BroadcastMAC}, IP: limitedBroadcastIP}
-	if flow.Destination != "" {
+	if isRouted {
+		receiver, _ = ParseAddress(flow.Destination, origin.VNI)
+		target.MAC = vrf.GatewayMAC
+	} else if flow.Destination != "" {
 		// An unknown MAC is traced, to show the drop. An unknown IP has no frame.
 		target, err = f.findLiveRecord(ctx, source, flow.Destination, origin.VNI)
 		receiver, _ = ParseAddress(flow.Destination, origin.VNI)

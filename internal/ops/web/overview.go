@@ -1,6 +1,7 @@
 package web
 
 import (
+	"encoding/json"
 	"errors"
 	"regexp"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/lab/control"
 )
 
@@ -23,6 +25,8 @@ type overview struct {
 	SampledSwitchCount int       `json:"sampled_switches"`
 	AddressCount       int       `json:"addresses"`
 	Elements           []element `json:"elements"`
+	// Routing holds the highest counts of any reflector.
+	Routing vrf.Status `json:"routing"`
 	// Unanswered names the nodes that did not answer.
 	Unanswered []string `json:"unanswered"`
 	// Partitions has one entry in a connected fabric, and none if no reflector answers and serves.
@@ -49,6 +53,9 @@ func (o *observation) buildOverview(canInject bool) *overview {
 		} else if member.Role == api.RoleSwitch {
 			result.SampledSwitchCount++
 		}
+		if member.Role == api.RoleReflector {
+			result.addRouting(member.status.Detail)
+		}
 		if member.Role != api.RoleRack {
 			result.AddressCount = max(result.AddressCount, member.status.AddressCount)
 		}
@@ -70,6 +77,16 @@ func (o *observation) buildOverview(canInject bool) *overview {
 	}
 	result.AgeMillis = time.Since(o.startedAt).Milliseconds()
 	return result
+}
+
+func (result *overview) addRouting(statusDetail json.RawMessage) {
+	var detail struct{ Routing vrf.Status }
+	if json.Unmarshal(statusDetail, &detail) != nil {
+		return
+	}
+	total, own := &result.Routing, detail.Routing
+	total.Networks, total.Prefixes = max(total.Networks, own.Networks), max(total.Prefixes, own.Prefixes)
+	total.ExternalRoutes, total.ConflictCount = max(total.ExternalRoutes, own.ExternalRoutes), max(total.ConflictCount, own.ConflictCount)
 }
 
 // renameScenarioRacks replaces each rack-R of a lab's fault description, which counts from 0, by the rack's name on the page.

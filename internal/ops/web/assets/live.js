@@ -78,9 +78,10 @@ function showUnhealthy() {
 }
 
 function showNotices() {
-  const { error, partitions, elements } = overview;
+  const { error, partitions, elements, routing } = overview;
   const notices = error ? [error] : [];
   if (partitions.length === 0 && elements.some(({ kind }) => kind === "reflector")) notices.push("No reflector is known to be serving.");
+  if (routing.conflicts > 0) notices.push(`${routing.conflicts} VNIs are not routed, because their definitions conflict. Run 'evpn network list'.`);
   if (partitions.length > 1) {
     notices.push(`The reflectors form ${partitions.length} partitions.`, ...partitions.map(({ sites, reflectors, switches }, index) => (
       `Partition ${index + 1}: ${sites.length > 1 ? "sites" : "site"} ${sites.join(", ")}; ${abbreviateNames(reflectors)}; switches: ${switches}.`)));
@@ -140,7 +141,9 @@ function showLatency(name, limit) {
 function showOverview() {
   const counts = { up: 0, degraded: 0, down: 0 };
   for (const { state } of overview.elements) counts[state]++;
-  getElement("summary").textContent = `${overview.addresses} addresses; nodes and racks: ${counts.up} up, ${counts.degraded} degraded, ${counts.down} down`;
+  const { networks, prefixes, external_routes: externalRoutes } = overview.routing;
+  const routing = networks > 0 ? `${networks} networks, ${prefixes} prefixes, ${externalRoutes} external routes; ` : "";
+  getElement("summary").textContent = `${routing}${overview.addresses} addresses; nodes and racks: ${counts.up} up, ${counts.degraded} degraded, ${counts.down} down`;
   getElement("faults").textContent = (overview.faults ?? []).map(({ id, description }) => `fault ${id}: ${description}`).join("\n");
   showSites();
   showNotices();

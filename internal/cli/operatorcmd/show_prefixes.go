@@ -1,0 +1,45 @@
+package operatorcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
+)
+
+// routeTypePrefix is the route type of RFC 9136.
+const routeTypePrefix = 5
+
+// listPrefixRoutes returns the routes of the networks that match filter, as type 5 routes.
+func listPrefixRoutes(ctx context.Context, nodeClient *client.Client, filter api.AddressFilter, network string) (entries []routeEntry, err error) {
+	routes, err := api.ListRoutes.Call(ctx, nodeClient, api.RouteFilter{NetworkFilter: api.NetworkFilter{Network: network, VNI: filter.VNI, Limit: filter.Limit}})
+	if errors.Is(err, client.ErrUnsupported) {
+		// A node of 0.3 has no networks.
+		return nil, nil
+	}
+	for _, route := range slices.DeleteFunc(routes, func(route api.Route) bool { return filter.Rack != fabric.NoRack && route.Rack != filter.Rack }) {
+		entry := routeEntry{Type: routeTypePrefix, Network: fmt.Sprintf("[5]:[0]:[%d]:[%v]", route.Prefix.Bits(), route.Prefix.Addr()), VNI: route.VNI, Route: &route}
+		if route.Type == api.RouteExternal {
+			entry.NextHops = []fabric.RouterID{route.VTEP}
+		}
+		entries = append(entries, entry)
+	}
+	return entries, err
+}
+
+// describeRoute returns where the packets of route go.
+func describeRoute(route *api.Route) string {
+	switch {
+	case route.Type == api.RouteSubnet:
+		return fmt.Sprint("subnet ", route.VNI)
+	case route.Type == api.RouteVM:
+		return fmt.Sprintf("VM %v in rack %d", route.MAC, route.Rack)
+	case route.GatewayIP.IsValid():
+		return fmt.Sprint("host ", route.GatewayIP)
+	}
+	return fmt.Sprint("VTEP ", route.VTEP)
+}
