@@ -3,11 +3,14 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/reflector"
 )
 
@@ -47,4 +50,20 @@ func (s *simulation) createNetworks() error {
 		first.wakeUp(s.now)
 		s.runUntil(s.now.Add(startupPollInterval))
 	}
+}
+
+// restoreLostNetworks precedes the start of the reflector id. Racks announce their addresses again, but only an operator has a
+// further copy of the networks. Once no process and no disk has one, the operator restores them from a backup.
+func (s *simulation) restoreLostNetworks(id topology.NodeID) {
+	state := &s.members[id]
+	if len(state.oldDisk.networks) == 0 {
+		return
+	}
+	for index := range s.members {
+		router, isRouter := s.members[index].table.(interface{ GetNetworks() *vrf.Table })
+		if len(s.members[index].disk.networks) > 0 || isRouter && s.hosts[index].process != nil && !router.GetNetworks().IsEmpty() {
+			return
+		}
+	}
+	state.disk.applyBatch(&node.StoreBatch{Networks: slices.Collect(maps.Values(state.oldDisk.networks)), Metadata: state.disk.metadata})
 }

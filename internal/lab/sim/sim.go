@@ -231,6 +231,7 @@ func (s *simulation) undoFault(fault *plan.Fault, conditionID faults.FaultID) {
 		if fault.Action == scenario.ActionPause {
 			s.resumeNode(id)
 		} else {
+			s.restoreLostNetworks(id)
 			s.startNode(id)
 		}
 	}
