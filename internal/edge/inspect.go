@@ -102,7 +102,7 @@ func (s *Switch) GetAddress(key fabric.Key) (info api.AddressInfo, isKnown bool)
 // VisitSegments implements node.TableReader.
 func (s *Switch) VisitSegments(visit func(fabric.VNI, node.SegmentState)) {
 	for _, tenant := range s.tenants.List(nil) {
-		visit(tenant.VNI(), tenant.GetState())
+		visit(tenant.VNI(), tenant.GetObservedState())
 	}
 }
 

@@ -41,8 +41,8 @@ func (host partialHost) ResumeLookups(now fabric.Instant, imported *replica.Impo
 	host.forwarder.NoteJoinEnd()
 }
 
-func (host partialHost) InstallFill(now fabric.Instant, imported *replica.Import, resolved *table.Segment) {
-	host.tenants.CompleteJoin(now, host.tenants.Find(imported.VNI()), resolved, host.learner.RestartExpiry)
+func (host partialHost) InstallFill(now fabric.Instant, imported *replica.Import, resolved *table.Segment, racks []fabric.RackID) {
+	host.tenants.CompleteFill(now, host.tenants.Find(imported.VNI()), resolved, racks, host.learner.RestartExpiry)
 	host.ResumeLookups(now, imported)
 }
 

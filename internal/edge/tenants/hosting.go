@@ -19,6 +19,8 @@ type hostingIndex struct {
 	// racks caches ListHostingRacks for partialVersion, or is nil.
 	racks          []*paths.Rack
 	partialVersion uint32
+	// scan is nil unless addressCounts is incomplete.
+	scan *fillScan
 }
 
 // addToCount invalidates racks only if rack gains its first address or loses its last.
@@ -66,6 +68,9 @@ func (s *Set) ListHostingRacks(tenant *Segment) []*paths.Rack {
 	index := tenant.hosting
 	if version := tenant.GetHostingVersion(); index.racks == nil || version != index.partialVersion {
 		ids := tenant.AppendHostingRacks(index.addressCounts.ListKeys())
+		if index.scan != nil {
+			ids = append(ids, index.scan.racks...)
+		}
 		slices.Sort(ids)
 		ids = slices.Compact(ids)
 		index.racks, index.partialVersion = make([]*paths.Rack, len(ids)), version

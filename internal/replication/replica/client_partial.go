@@ -23,7 +23,8 @@ type PartialHost interface {
 	// ResumeLookups follows the resolution of some keys of imported.
 	ResumeLookups(now fabric.Instant, imported *Import)
 	// InstallFill follows the replacement of the partial table resolved by a whole one that has all its records.
-	InstallFill(now fabric.Instant, imported *Import, resolved *table.Segment)
+	// racks is the last result of AppendHostingRacks.
+	InstallFill(now fabric.Instant, imported *Import, resolved *table.Segment, racks []fabric.RackID)
 }
 
 // partialTable is the state of a partial import. A MAC is resolved if the table has its record, or if it is in absent.
@@ -277,8 +278,9 @@ func (c *Client) commitFill(now fabric.Instant, imported *Import, st *staging) {
 	imported.Segment, imported.history, imported.unswept = st.table, st.history, 0
 	c.revokeConfirmations(imported, ^st.equal)
 	c.setConfirmed(imported, st.equal, true)
+	racks := imported.AppendHostingRacks(nil)
 	c.endPartial(imported)
-	c.config.Partial.InstallFill(now, imported, &resolved)
+	c.config.Partial.InstallFill(now, imported, &resolved, racks)
 }
 
 // RepairPartialImports follows a change of the racks that the reflector has been told.

@@ -87,6 +87,9 @@ func (d *Difference) AppendNext(s *Segment, records []fabric.Address, limit int)
 	return records, d.position == hashLimit
 }
 
+// HasPassed reports whether the iteration is beyond the position of mac.
+func (d *Difference) HasPassed(mac fabric.MAC) bool { return hashMAC(mac) < d.position }
+
 // IsAscending reports whether second follows first in the order of a table.
 func IsAscending(first, second fabric.MAC) bool { return hashMAC(first) < hashMAC(second) }
 
