@@ -86,7 +86,10 @@ func listMessages(count int) []Message {
 		// Any two flags differ in one of these.
 		&Status{IsServing: true, IsMeshComplete: true, IsDiskFailing: true, Component: []fabric.RouterID{1, 2}},
 		&Status{HasView: true, IsMeshComplete: true}, &Status{IsDrained: true, IsDiskFailing: true},
-		&FeedMode{IsActive: true},
+		&FeedMode{IsActive: true}, &LookupPolicy{Threshold: 1 << 31, IsOnDemand: true},
+		&Selection{Keys: Keys{VNI: 1}, IsFill: true}, &Lookup{Keys{VNI: 2, MACs: []fabric.MAC{3, 1 << 47}}},
+		&LookupComplete{Keys{VNI: fabric.MaxVNI, MACs: []fabric.MAC{3}, IPs: []fabric.IP{{0: 0xfd, 15: 1}}}},
+		&HostingRacks{VNI: 1, IsVacated: true, Last: fabric.MaxRackID, Racks: makeIDs[fabric.RackID](3)},
 		&RackSegments{VNIs: makeIDs[fabric.VNI](count), IsFinal: true},
 		&Offer{Segments: makeList(count, makeSegmentDigest)}, &SegmentsComplete{Segments: makeList(count, makeSegmentDigest)},
 		&Follow{VNIs: makeIDs[fabric.VNI](count)},

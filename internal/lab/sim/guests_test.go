@@ -86,7 +86,11 @@ var virtualIPs = []fabric.IP{{0: 0xfd, 15: 100}, fabric.IPv4(0xc0a80064).ToIP()}
 // startGuestScript gives the virtual IPs to the first server. The servers are each combination of
 // dual-stack or IPv6-only, and unmanaged or managed.
 func startGuestScript(t *testing.T, seed int) *guestScript {
-	s := &guestScript{script: startScript(t, ""), random: rand.New(rand.NewPCG(uint64(seed), 0))}
+	return addGuests(startScript(t, ""), seed)
+}
+
+func addGuests(converged *script, seed int) *guestScript {
+	s := &guestScript{script: converged, random: rand.New(rand.NewPCG(uint64(seed), 0))}
 	for index, id := range []fabric.RackID{rackA, rackB, rackC, rackD} {
 		s.observers = append(s.observers, s.createGuest(1+index, id, true, false))
 		s.servers = append(s.servers, s.createGuest(11+index, id, index%2 == 0, index >= 2))
@@ -246,29 +250,34 @@ func TestIPsFailOverUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := startGuestScript(t, seed)
-			for range 3 {
-				for range 3 {
-					s.runGuests(time.Duration(s.random.IntN(300)) * time.Millisecond)
-					s.changeGuests()
-				}
-				s.runGuests(moveDeadline)
-				s.checkAnswers("1 s after a change")
-
-				undo, isOfReflector := s.injectRandomFault()
-				if !isOfReflector {
-					// An announcement into a link whose switch has just died is lost.
-					s.runGuests(withdrawalDeadline)
-				}
-				for range 4 {
-					s.changeGuests()
-					s.runGuests(time.Duration(s.random.IntN(600)) * time.Millisecond)
-				}
-				undo()
-				s.runGuests(5 * time.Second)
-				s.checkAnswers("5 s after a fault")
-			}
+			s.failOverUnderFaults()
 			s.runGuests(moveDeadline)
 			s.checkBindings()
 		})
+	}
+}
+
+// failOverUnderFaults checks the answers after each of several changes and faults.
+func (s *guestScript) failOverUnderFaults() {
+	for range 3 {
+		for range 3 {
+			s.runGuests(time.Duration(s.random.IntN(300)) * time.Millisecond)
+			s.changeGuests()
+		}
+		s.runGuests(moveDeadline)
+		s.checkAnswers("1 s after a change")
+
+		undo, isOfReflector := s.injectRandomFault()
+		if !isOfReflector {
+			// An announcement into a link whose switch has just died is lost.
+			s.runGuests(withdrawalDeadline)
+		}
+		for range 4 {
+			s.changeGuests()
+			s.runGuests(time.Duration(s.random.IntN(600)) * time.Millisecond)
+		}
+		undo()
+		s.runGuests(5 * time.Second)
+		s.checkAnswers("5 s after a fault")
 	}
 }

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/testtier"
+	"bilvane.example/evpn/internal/lab/chaos"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/lab/topology"
+)
+
+func TestPartialTablesGiveNoWrongAnswer(t *testing.T) {
+	testtier.SkipIfShort(t)
+	t.Parallel()
+	const seedCount = 24
+	for _, focus := range []chaos.Focus{chaos.FocusFills, chaos.FocusOnDemand} {
+		drawScenario := func(seed uint64) (*scenario.Scenario, error) { return DrawScenario(seed, chaos.Size{Focus: focus}) }
+		batch := Batch{FirstSeed: 1, Count: seedCount, WorkerCount: runtime.GOMAXPROCS(0), GetScenario: drawScenario}
+		if err := batch.Run(t.Context(), func(result *Result) error {
+			if result.Err != nil {
+				return result.Err
+			}
+			for violation, count := range result.Report.Violations {
+				if count > 0 && !violation.IsDeadline() {
+					t.Errorf("focus %s, seed %d:\n%s", focus, result.Scenario.Seed, result.Report.FormatVerdict())
+				}
+			}
+			return nil
+		}); err != nil {
+			t.Errorf("focus %s: %v", focus, err)
+		}
+	}
+}
+
+func TestIPsFailOverInPartialTables(t *testing.T) {
+	t.Parallel()
+	for seed := range *guestSeedCount / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			policy := [...]config.Import{config.ImportOnDemand, config.ImportLocal}[seed%2]
+			addGuests(startScript(t, fmt.Sprintf(", import: %s, lookup_threshold: 1", policy)), seed).failOverUnderFaults()
+		})
+	}
+}
+
+// largeVNI has residentCount VMs in rackA, and none elsewhere.
+const largeVNI, residentCount fabric.VNI = 77, 40
+
+func startLargeSegment(t *testing.T, policy config.Import) (s *script, residents []config.VM) {
+	s = startScript(t, fmt.Sprintf(", import: %s, lookup_threshold: 8", policy))
+	for index := range int(residentCount) {
+		residents = append(residents, newVM(largeVNI, index, true))
+		s.createVM(residents[index], rackA)
+	}
+	s.runFor(2 * moveDeadline)
+	return s, residents
+}
+
+func (s *script) getSegmentState(target topology.Node, vni fabric.VNI) (state node.SegmentState) {
+	s.members[target.ID].table.VisitSegments(func(visited fabric.VNI, visitedState node.SegmentState) {
+		if visited == vni {
+			state = visitedState
+		}
+	})
+	return state
+}
+
+func TestMovesPrecedeTheFill(t *testing.T) {
+	t.Parallel()
+	s, residents := startLargeSegment(t, config.ImportLocal)
+	for index := range 4000 {
+		s.createVM(newVM(largeVNI, 100+index, true), rackC)
+	}
+	s.runFor(2 * moveDeadline)
+	s.parameters.FillRate = 1000
+	joining := s.layout.Switches[1]
+	for _, vm := range residents[:2] {
+		s.moveVM(vm, rackA, rackB)
+		s.waitForLocation(100*time.Millisecond, vm, rackB)
+	}
+	s.moveVM(residents[2], rackA, rackC)
+	s.waitForLocation(100*time.Millisecond, residents[2], rackC)
+	if state := s.getSegmentState(joining, largeVNI); state != node.SegmentFilling || s.getSwitchStatus(joining).IsSettled {
+		t.Fatalf("the joining switch has the state %d or is settled, expected a fill", state)
+	}
+	s.waitUntil(restartDeadline, "the fill has ended", func() bool { return s.getSegmentState(joining, largeVNI) == node.SegmentComplete })
+	s.waitForLocation(0, residents[3], rackA)
+	if locations := s.listLocations(joining, residents[2]); !slices.Equal(locations, []fabric.RackID{rackC}) {
+		t.Errorf("the joining switch held a moved VM in the racks %v, expected only %d", locations, rackC)
+	}
+
+	// A starting switch serves before its fill ends, but other switches prefer its sibling until then.
+	s.killNodes(joining)
+	s.runFor(moveDeadline)
+	s.startNodes(joining)
+	s.waitUntil(moveDeadline, "the restarted switch serves", func() bool { return s.getSwitchStatus(joining).IsServing })
+	isNextHop := func() (isUsed bool) {
+		for _, record := range s.listRecords(s.layout.Switches[0], history.KindNextHop) {
+			if record.Node == joining.RouterID && record.Rack == rackB {
+				isUsed = record.Flag != 0
+			}
+		}
+		return isUsed
+	}
+	s.runFor(moveDeadline)
+	if state := s.getSegmentState(joining, largeVNI); state != node.SegmentFilling || isNextHop() {
+		t.Errorf("the restarted switch has the state %d or is a next hop, expected a fill", state)
+	}
+	s.waitUntil(restartDeadline, "the restarted switch is a next hop", isNextHop)
+}
+
+func TestTableOnDemandHoldsOnlyItsRacks(t *testing.T) {
+	t.Parallel()
+	s, residents := startLargeSegment(t, config.ImportOnDemand)
+	s.moveVM(residents[0], rackA, rackB)
+	s.waitForLocation(100*time.Millisecond, residents[0], rackB)
+	s.moveVM(residents[1], rackA, rackC)
+	s.runFor(restartDeadline)
+	for _, vm := range residents[1:] {
+		if record, isKnown := s.getRecord(s.layout.Switches[1], vm); isKnown {
+			t.Fatalf("the switch holds %+v, which no frame has asked for", record)
+		}
+	}
+}
+
+// The reflectors lose their disks, and the racks' own switches their tables. Only a key that another switch has resolved survives.
+func TestResolvedRecordIsACopy(t *testing.T) {
+	t.Parallel()
+	s, residents := startLargeSegment(t, config.ImportOnDemand)
+	s.createVM(newVM(largeVNI, 100, true), rackB)
+	s.moveVM(residents[0], rackA, rackB)
+	s.waitForLocation(moveDeadline, residents[0], rackB)
+	s.moveVM(residents[0], rackB, rackA)
+	s.waitForLocation(moveDeadline, residents[0], rackA)
+	s.runFor(3 * moveDeadline)
+	s.killNodes(s.layout.Switches[0], s.layout.Switches[2])
+	s.killNodes(s.layout.Reflectors...)
+	for _, target := range s.layout.Reflectors {
+		s.members[target.ID].disk = disk{}
+	}
+	s.startNodes(s.layout.Reflectors...)
+	s.waitForLocation(restartDeadline, residents[0], rackA, s.layout.Reflectors...)
+}
