@@ -16,7 +16,7 @@ const (
 	slotTimeout                                       = 50 * time.Millisecond
 	bulkRetryInterval                                 = 3 * time.Millisecond
 	// fillInterval batches the chunks of a fill, because each write wakes the switch.
-	fillInterval = 15 * time.Millisecond
+	fillInterval = 40 * time.Millisecond
 )
 
 // bulk schedules the answers to the peers' requests.

@@ -35,7 +35,7 @@ type Keys struct {
 // Selection qualifies the next Subscribe for its tenant segment. That gets a partial answer, with the records of Keys.
 type Selection struct {
 	Keys
-	// IsFill asks for the whole table instead, at a limited rate if it is above the threshold.
+	// IsFill asks for the whole table instead, at a limited rate.
 	IsFill bool
 }
 

@@ -37,7 +37,7 @@ type Parameters struct {
 	ExclusivePullCount int
 	// JoinWindow bounds the requests that a starting switch has outstanding with each reflector.
 	JoinWindow int
-	// FillRate is the number of records per second at which a reflector fills the partial tables of one switch.
+	// FillRate bounds the records per second at which a reflector fills the partial tables of one switch.
 	FillRate int
 	// PullWindow bounds the records that a reflector has requested and not received.
 	PullWindow int

@@ -18,8 +18,9 @@ const (
 	maxSelectedCount = 1 << 24
 	// vacancyInterval batches the racks that have lost their last address. Until then they get needless broadcasts.
 	vacancyInterval = 2 * time.Second
-	// fillBurstTime is the credit of a fill that has waited, as a time at tuning.Parameters.FillRate.
-	fillBurstTime = 50 * time.Millisecond
+	// The fills of a switch are spread over fillTime, which is half of their deadline, at between tuning.Parameters.FillRate
+	// and that over maxFillSlowdown. A fill that has had to wait makes up for at most fillBurstTime.
+	fillTime, maxFillSlowdown, fillBurstTime = 5 * time.Second, 4, 500 * time.Millisecond
 )
 
 // partialSession is the part of a switch's session that serves its partial tables.
@@ -30,8 +31,9 @@ type partialSession struct {
 	selectedCount int
 	// partialSegments has the ordinals of the tenant segments whose last answer was partial.
 	partialSegments bitSet
-	// fills holds the paced requests. The next chunk is due at nextFillAt.
+	// fills holds the paced requests, which have asked for fillSize records since there was last none. The next chunk is due at nextFillAt.
 	fills      []transfer
+	fillSize   int
 	nextFillAt fabric.Instant
 }
 
@@ -84,14 +86,17 @@ func (p *Peer) deleteSelection(vni fabric.VNI) {
 }
 
 // queueFills returns subscriptions without those that it has queued as fills. It overwrites subscriptions.
-func (p *Peer) queueFills(subscriptions []wire.Subscription) []wire.Subscription {
+func (p *Peer) queueFills(now fabric.Instant, subscriptions []wire.Subscription) []wire.Subscription {
 	return slices.DeleteFunc(subscriptions, func(subscription wire.Subscription) bool {
 		selection := p.selections[subscription.VNI]
 		if selection == nil || !selection.IsFill {
 			return false
 		}
 		p.deleteSelection(subscription.VNI)
-		p.fills = append(p.fills, transfer{vni: subscription.VNI})
+		if len(p.fills) == 0 {
+			p.fillSize, p.nextFillAt = 0, now
+		}
+		p.fills, p.fillSize = append(p.fills, transfer{vni: subscription.VNI}), p.fillSize+p.server.getOrCreate(subscription.VNI).CountRecords()
 		return true
 	})
 }
@@ -105,7 +110,9 @@ func (p *Peer) SendFill(now fabric.Instant) (cost int) {
 		return 0
 	}
 	cost = p.sendAnswerChunk(&p.fills)
-	p.nextFillAt = max(p.nextFillAt, now.Add(-fillBurstTime)).Add(time.Duration(cost) * time.Second / time.Duration(p.parameters.FillRate))
+	maxRate := p.parameters.FillRate
+	rate := max(1, maxRate/maxFillSlowdown, min(maxRate, p.fillSize/int(fillTime/time.Second)))
+	p.nextFillAt = max(p.nextFillAt, now.Add(-fillBurstTime)).Add(time.Duration(cost) * time.Second / time.Duration(rate))
 	return cost
 }
 

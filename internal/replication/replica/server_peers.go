@@ -242,7 +242,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 			p.subscriptions.add(s.getOrCreate(message.Subscriptions[index].VNI).ordinal)
 		}
 		s.hasWaitingJoins = s.hasWaitingJoins || !p.isReflector && !p.readiness.IsComplete
-		return p.addTransfers(p.queueFills(message.Subscriptions))
+		return p.addTransfers(p.queueFills(now, message.Subscriptions))
 	case *wire.Unsubscribe:
 		for _, vni := range message.VNIs {
 			if segment := s.segments.Get(vni); segment != nil {
