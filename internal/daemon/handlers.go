@@ -107,7 +107,7 @@ func (process *process) handleInspection(machine router) {
 		return machine.GetEthernetSegments(filter.Racks...)
 	})
 	admin.Handle(process.admin, api.GetAddress, func(ctx context.Context, key fabric.Key) (found *api.AddressInfo, err error) {
-		err = process.readCompleteTable(ctx, machine, key.VNI, func() {
+		err = process.readCompleteTable(ctx, selectKey(machine, api.AddressFilter{VNI: key.VNI, MAC: key.MAC}), key.VNI, func() {
 			if info, isKnown := machine.GetAddress(key); isKnown {
 				found = &info
 			}

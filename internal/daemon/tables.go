@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/replication/table"
 	"bilvane.example/evpn/internal/sys/driver"
 )
@@ -22,6 +23,24 @@ const scanBudget = 32 << 10
 
 // A query waits up to completionTimeout for an incomplete table, which covers an ordinary join.
 const completionTimeout, completionPollInterval = 500 * time.Millisecond, 2 * time.Millisecond
+
+// keyedSwitch is a switch for a query of one MAC or IP, which a partial table can answer after a lookup.
+type keyedSwitch struct {
+	*edge.Switch
+	filter api.AddressFilter
+}
+
+func (s keyedSwitch) CheckComplete(vni fabric.VNI) error {
+	return s.CheckResolved(driver.Now(), vni, s.filter.MAC, s.filter.IP)
+}
+
+// selectKey returns machine for a query of the records that filter selects.
+func selectKey(machine router, filter api.AddressFilter) router {
+	if s, isSwitch := machine.(*edge.Switch); isSwitch && filter.VNI != 0 && (filter.MAC != 0 || filter.IP != fabric.IP{}) {
+		return keyedSwitch{s, filter}
+	}
+	return machine
+}
 
 // readCompleteTable calls read on the event loop while machine.CheckComplete(vni) succeeds, or returns its error.
 func (process *process) readCompleteTable(ctx context.Context, machine router, vni fabric.VNI, read func()) error {
@@ -96,7 +115,7 @@ func (process *process) handleTableQueries(machine router) {
 			}
 			return len(records) == filter.Limit
 		}
-		err = process.scanTables(ctx, machine, filter.VNI, func(segment *table.Segment) bool {
+		err = process.scanTables(ctx, selectKey(machine, filter), filter.VNI, func(segment *table.Segment) bool {
 			if hasIP, view = newIPMatcher(segment, filter.IP), machine.GetAddressView(); filter.MAC == 0 {
 				return !segment.ContainsFunc(collect)
 			}

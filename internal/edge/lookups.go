@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"fmt"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -46,6 +47,19 @@ func (host partialHost) InstallFill(now fabric.Instant, imported *replica.Import
 	host.ResumeLookups(now, imported)
 }
 
+// CheckResolved is CheckComplete for the record of mac and the owners of ip, either of which may be zero. It starts their lookups.
+func (s *Switch) CheckResolved(now fabric.Instant, vni fabric.VNI, mac fabric.MAC, ip fabric.IP) error {
+	tenant := s.tenants.Find(vni)
+	if !s.device.HasTable || tenant == nil || !tenant.IsPartial() {
+		return s.CheckComplete(vni)
+	}
+	isMACResolved, isIPResolved := mac == 0 || s.tenants.LookUpAddress(now, tenant, mac), s.tenants.LookUpIP(now, tenant, ip)
+	if !isMACResolved || !isIPResolved {
+		return fmt.Errorf("%w: the switch has no answer to its lookup in tenant segment %d", node.ErrNotReady, vni)
+	}
+	return nil
+}
+
 // A frame that claims or asks for an IP waits for the lookup of that IP. Otherwise it could take the IP from an owner that
 // a partial table lacks, or be flooded to every rack of a large tenant segment.
 
@@ -79,7 +93,7 @@ func (s *Switch) lookUpIPs(now fabric.Instant, tenant *tenants.Segment, frame []
 // holdForIPs reports whether p, ARP or neighbor discovery from the rack of l, must wait for a lookup. It then keeps a copy, or drops p.
 func (s *Switch) holdForIPs(now fabric.Instant, l *links.Link, p *packet.Packet) bool {
 	queue, tenant := &s.awaitingIPs, s.tenants.Find(p.VNI)
-	if tenant == nil || !tenant.IsPartial() || !s.device.IsOnline || !learning.DependsOnIPOwner(p) || s.lookUpIPs(now, tenant, p.Frame) {
+	if tenant == nil || !tenant.IsPartial() || !s.device.IsOnline || !learning.DependsOnIPOwner(tenant, p) || s.lookUpIPs(now, tenant, p.Frame) {
 		return false
 	}
 	if queue.tenantCounts[p.VNI] == ipQueueCapacity {

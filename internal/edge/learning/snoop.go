@@ -16,10 +16,14 @@ func IsAddressResolution(frame []byte) bool {
 }
 
 // DependsOnIPOwner reports whether the handling of p, for which IsAddressResolution holds, depends on who has its IPs.
-// The announcement of a declared IP takes it from any owner, and a probe has followed a frame that did depend on that.
-func DependsOnIPOwner(p *packet.Packet) bool {
+// The announcement of a declared IP takes it from any owner, and an answer for the IP that the address has takes none.
+func DependsOnIPOwner(tenant *tenants.Segment, p *packet.Packet) bool {
 	claim := newFrameClaim(p, packet.DecodeIPClaim(p.Frame))
-	return !packet.IsProbeReply(p.Frame) && (claim.rank != fabric.RankDeclared || claim.basis != basisAnnouncement)
+	if packet.IsProbeReply(p.Frame) {
+		record, _ := tenant.Get(claim.mac)
+		return claim.rank != fabric.RankDeclared && record.IP.ToIP() != claim.ip
+	}
+	return claim.rank != fabric.RankDeclared || claim.basis != basisAnnouncement
 }
 
 // Finding is the result of SnoopFrame.

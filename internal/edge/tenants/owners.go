@@ -10,9 +10,21 @@ const sharedFlag ipv4Owner = 1 << 63
 
 func (owner ipv4Owner) getMAC() fabric.MAC { return fabric.MAC(owner &^ sharedFlag) }
 
+// getOwner requires the index. That of a table which was large at the first lookup has only the IPs that were looked up or have changed.
+func (tenant *Segment) getOwner(ip fabric.IPv4) ipv4Owner {
+	entry := tenant.owners[ip]
+	if entry == 0 && tenant.hasSparseOwners {
+		for _, record := range tenant.AppendOwners(nil, ip) {
+			entry = ipv4Owner(record.MAC) | min(entry, 1)*sharedFlag
+			tenant.owners[ip] = entry
+		}
+	}
+	return entry
+}
+
 // addOwner returns the MAC that the index had for ip, or zero.
 func (tenant *Segment) addOwner(mac fabric.MAC, ip fabric.IPv4) (previous fabric.MAC) {
-	current := tenant.owners[ip]
+	current := tenant.getOwner(ip)
 	next := ipv4Owner(mac) | current&sharedFlag
 	if previous = current.getMAC(); previous != 0 && previous != mac {
 		if rival, _ := tenant.Get(previous); rival.IP == ip {
@@ -23,16 +35,26 @@ func (tenant *Segment) addOwner(mac fabric.MAC, ip fabric.IPv4) (previous fabric
 	return previous
 }
 
+// buildOwnerIndex leaves a large table to its own index, which has no order but is built several times faster.
+func (tenant *Segment) buildOwnerIndex() {
+	tenant.hasSparseOwners = tenant.CountLive() > maxScannedCount
+	if tenant.hasSparseOwners {
+		tenant.owners = map[fabric.IPv4]ipv4Owner{}
+		return
+	}
+	tenant.owners = make(map[fabric.IPv4]ipv4Owner, tenant.CountLive())
+	tenant.VisitIPs(func(mac fabric.MAC, ip fabric.IPv4) { tenant.addOwner(mac, ip) })
+}
+
 // FindOwner returns the live address that took ip last, or the zero value.
 func (tenant *Segment) FindOwner(ip fabric.IPv4) (owner fabric.Address, isShared bool) {
 	if ip == 0 {
 		return owner, false
 	}
 	if tenant.owners == nil {
-		tenant.owners = make(map[fabric.IPv4]ipv4Owner, tenant.CountLive())
-		tenant.VisitIPs(func(mac fabric.MAC, ip fabric.IPv4) { tenant.addOwner(mac, ip) })
+		tenant.buildOwnerIndex()
 	}
-	entry := tenant.owners[ip]
+	entry := tenant.getOwner(ip)
 	if owner, _ = tenant.Get(entry.getMAC()); owner.IP != ip {
 		owner = fabric.Address{}
 	}
@@ -73,7 +95,10 @@ func (tenant *Segment) replaceOwner(record *fabric.Address) (hasNewOwner bool) {
 // HasOtherOwner reports whether the index has ip for another MAC than mac, or as shared. It does not build the
 // index, which would cost its memory in every tenant segment in which a VM boots.
 func (tenant *Segment) HasOtherOwner(ip fabric.IPv4, mac fabric.MAC) bool {
-	indexed := tenant.owners[ip]
+	if tenant.owners == nil {
+		return false
+	}
+	indexed := tenant.getOwner(ip)
 	return indexed != 0 && indexed != ipv4Owner(mac)
 }
 

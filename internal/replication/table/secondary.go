@@ -176,7 +176,13 @@ func (s *Segment) getIPIndex() *ipIndex {
 	indexes := s.getIndexes()
 	if indexes.byIP == nil {
 		indexes.byIP = &ipIndex{slots: make([]uint64, 1<<bits.Len(uint(2*s.CountLive()+maxOwnerProbeCount))), seed: rand.Uint64()}
+		// A page that is read before it is written faults twice.
+		clear(indexes.byIP.slots)
 		for _, b := range s.buckets {
+			for index := range b.entries {
+				position, _ := indexes.byIP.locate(b.entries[index].value)
+				Prefetch(&indexes.byIP.slots[position])
+			}
 			for index := range b.entries {
 				indexes.byIP.add(&b.entries[index])
 			}
