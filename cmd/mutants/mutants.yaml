@@ -610,3 +610,23 @@
   old: "len(s.denied) == 0 || !s.hasMeshHeardSwitches()"
   new: "len(s.denied) == 0"
   test: internal/replication/replica TestHolderLearnsOfARacksDenialOnceEverySwitchIsHeard
+
+# Partial tables
+- name: lookup-needs-no-coverage
+  file: internal/replication/replica/client_lookups.go
+  old: "if !c.isCovered(l.answered) {"
+  new: "if l.answered == 0 {"
+  focus: on_demand
+  violation: stale_overrides
+- name: repair-omits-the-resolved-keys
+  file: internal/replication/replica/client_partial.go
+  old: "f.transport.Send(&wire.Selection{Keys: imported.listKeys()})"
+  new: "f.transport.Send(&wire.Selection{Keys: wire.Keys{VNI: vni}})"
+  focus: on_demand
+  violation: final_mismatches
+- name: change-adds-no-hosting-rack
+  file: internal/replication/replica/client_lookups.go
+  old: "partial.hosting.add(f.bit, record.Rack)"
+  new: "_ = record"
+  focus: on_demand
+  violation: final_mismatches
