@@ -106,6 +106,7 @@ func (f *Feed) OpenSession(now fabric.Instant, transport Transport) {
 // CloseSession keeps the cursor and the unfinished reconciliations.
 func (f *Feed) CloseSession() {
 	c := f.client
+	f.isSuspended = false
 	c.discardStaged(f)
 	f.closeSession()
 	for _, imported := range f.unsent {
@@ -144,6 +145,9 @@ func (f *Feed) SetSuspended(isSuspended bool) {
 func (f *Feed) SetAbsence(evidence recovery.Absence) {
 	if evidence.IsSilent != f.isSilent || evidence.IsSkipped() != f.isSkipped {
 		f.isSilent, f.isSkipped, f.client.isReviewDue = evidence.IsSilent, evidence.IsSkipped(), true
+		if f.isSuspended {
+			f.client.discardStaged(f)
+		}
 	}
 }
 

@@ -69,6 +69,19 @@ func (c *Client) CountFills() int {
 	return len(c.lookups.imports)
 }
 
+func (c *Client) isFilling(imported *Import) bool {
+	return imported.IsPartial() && !c.config.Policy.IsOnDemand
+}
+
+// mayResume reports whether the session is suspended, and the reflector not skipped yet. A fill takes seconds, so it
+// outlasts such a suspension: a session that resumes shows that the reflector has not restarted.
+func (f *Feed) mayResume() bool { return f.isSuspended && !f.isSkipped }
+
+// isFillSuspended reports whether st must wait for a contributor, or be discarded with its session.
+func (c *Client) isFillSuspended(st *staging) bool {
+	return slices.ContainsFunc(c.feeds, func(f *Feed) bool { return st.contributors&f.bit != 0 && f.mayResume() })
+}
+
 // limitImport makes an on-demand import partial that has grown past the threshold.
 func (c *Client) limitImport(now fabric.Instant, imported *Import) {
 	policy := c.config.Policy

@@ -49,7 +49,7 @@ func (imported *Import) GetStaged(mac fabric.MAC) (record fabric.Address, isKnow
 func (c *Client) discardStaged(f *Feed) {
 	c.repeatLookups(f.bit, true)
 	for _, imported := range c.staged {
-		if imported.staging.contributors&f.bit != 0 {
+		if imported.staging.contributors&f.bit != 0 && !(c.isFilling(imported) && f.mayResume()) {
 			c.restartStaging(imported)
 		}
 	}
@@ -118,7 +118,7 @@ func (c *Client) reviewStaged(now fabric.Instant) {
 	}
 	for _, imported := range reviewed {
 		st := imported.staging
-		if st == nil {
+		if st == nil || c.isFilling(imported) && c.isFillSuspended(st) {
 			continue
 		}
 		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^choice.answering != 0 {
@@ -174,7 +174,8 @@ func (c *Client) requestCopies(imported *Import, choice feedChoice) {
 		}
 		c.askFeeds(imported, f.bit)
 	}
-	if st.asked&choice.answering == 0 || st.asked&choice.prompt == 0 && choice.prompt != 0 {
+	// No frame waits for a fill, and a second one would add to the load that has made the feed lag.
+	if st.asked&choice.answering == 0 || st.asked&choice.prompt == 0 && choice.prompt != 0 && !c.isFilling(imported) {
 		c.askFeeds(imported, choice.preferred.bit)
 	}
 	uncovered := c.findUncovered(st.asked & choice.answering)
@@ -214,7 +215,7 @@ func (c *Client) askFeeds(imported *Import, mask feedMask) {
 
 func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 	st, isJoin, last := imported.staging, !imported.isComplete, c.staged[len(c.staged)-1]
-	isFill := imported.IsPartial() && !c.config.Policy.IsOnDemand
+	isFill := c.isFilling(imported)
 	if isFill {
 		c.commitFill(now, imported, st)
 	} else if !isJoin {
