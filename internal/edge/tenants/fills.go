@@ -74,7 +74,8 @@ func (s *Set) AdvanceScans(now fabric.Instant) fabric.Instant {
 	}
 	var records []fabric.Address
 	for budget := scanStepCount; budget > 0 && len(scans.tenants) > 0; budget -= len(records) {
-		tenant, isDone := scans.tenants[0], false
+		var isDone bool
+		tenant := scans.tenants[0]
 		index := tenant.hosting
 		records, isDone = index.scan.cursor.AppendNext(&tenant.Segment, records[:0], scanStepCount/16)
 		for position := range records {

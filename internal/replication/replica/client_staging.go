@@ -49,7 +49,7 @@ func (imported *Import) GetStaged(mac fabric.MAC) (record fabric.Address, isKnow
 func (c *Client) discardStaged(f *Feed) {
 	c.repeatLookups(f.bit, true)
 	for _, imported := range c.staged {
-		if imported.staging.contributors&f.bit != 0 && !(c.isFilling(imported) && f.mayResume()) {
+		if imported.staging.contributors&f.bit != 0 && (!c.isFilling(imported) || !f.mayResume()) {
 			c.restartStaging(imported)
 		}
 	}
