@@ -231,8 +231,8 @@
   explore: TestLarge/partitioned-join
 - name: staged-records-outlive-their-feed
   file: internal/replication/replica/client_staging.go
-  old: "if imported.staging.contributors&f.bit != 0 {"
-  new: "if f == nil {"
+  old: "if imported.staging.contributors&f.bit != 0 && ("
+  new: "if imported.staging.contributors&f.bit != 0 && f.bit == 0 && ("
   explore: TestSmall/crashes
 - name: leave-needs-no-confirmation
   file: internal/replication/replica/client.go
@@ -626,7 +626,13 @@
   violation: final_mismatches
 - name: change-adds-no-hosting-rack
   file: internal/replication/replica/client_lookups.go
-  old: "partial.hosting.add(f.bit, record.Rack)"
-  new: "_ = record"
+  old: "partial.hosting.add(listing, record.Rack)"
+  new: "_ = listing"
+  focus: on_demand
+  violation: final_mismatches
+- name: filter-omits-the-keys-of-lookups
+  file: internal/replication/replica/server_lookups.go
+  old: "p.addToFilter(keys, &found)"
+  new: "_ = keys"
   focus: on_demand
   violation: final_mismatches

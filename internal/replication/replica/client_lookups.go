@@ -123,14 +123,19 @@ func (f *Feed) isAnswerCounted() bool {
 // stageUnresolved takes a record that f has sent for a partial import. It reports false if the key is resolved, and the caller merges it.
 func (f *Feed) stageUnresolved(imported *Import, record *fabric.Address, isBulk bool) (isUnresolved bool) {
 	c, partial := f.client, imported.partial
-	if !record.IsWithdrawn() {
-		partial.hosting.add(f.bit, record.Rack)
+	isResolved := imported.IsResolved(record.MAC)
+	if listing := f.bit; !record.IsWithdrawn() {
+		if isResolved {
+			// pendingTable.settleRepeats hides the same change from the other feeds.
+			listing |= imported.subscribed
+		}
+		partial.hosting.add(listing, record.Rack)
 	}
 	isLocal := c.config.Racks.Contains(record.Rack)
 	if isLocal {
 		partial.watchIP(record.IP)
 	}
-	if imported.IsResolved(record.MAC) {
+	if isResolved {
 		return false
 	}
 	key := lookupKey{mac: record.MAC}
@@ -151,7 +156,11 @@ func (f *Feed) stageUnresolved(imported *Import, record *fabric.Address, isBulk 
 	}
 	// A change that precedes the answer to the subscription may have waited in the log.
 	if f.isAnswerCounted() && (isBulk || imported.subscribed&f.bit != 0) {
-		l.asked, l.answered = l.asked|f.bit, l.answered|f.bit
+		l.answered |= f.bit
+		if isBulk || !c.config.Policy.IsOnDemand {
+			// Otherwise only a request adds the key to the reflector's filter.
+			l.asked |= f.bit
+		}
 		c.lookups.enqueue(l)
 	}
 	return true
@@ -358,6 +367,7 @@ func (c *Client) mergeResolved(now fabric.Instant, l *lookup) {
 	imported, record := l.imported, l.record
 	c.host.MergeAddress(now, imported, &record, true)
 	if !record.IsWithdrawn() {
+		imported.partial.hosting.add(l.holders|imported.subscribed, record.Rack)
 		c.recordClaim(now, imported, record.GetClaimTime())
 	}
 	if imported.staging != nil && c.config.Policy.IsOnDemand {

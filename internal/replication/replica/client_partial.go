@@ -217,6 +217,8 @@ func (c *Client) dropInherited(now fabric.Instant, imported *Import) {
 		c.LookUpAddress(imported, binding.MAC)
 	}
 	c.config.Partial.InstallPartialTable(now, imported, liveCount-imported.CountLive())
+	// The reflectors' filters still have the dropped keys.
+	c.repairPartialImport(imported)
 }
 
 // isKept reports whether the table keeps the records that have ip.

@@ -45,7 +45,9 @@ type change struct {
 	// ordinal is that of the tenant segment.
 	ordinal uint32
 	// isMeshOnly means that switches get an Offer instead.
-	isMeshOnly  bool
+	isMeshOnly bool
+	// mayAddRack is false if another live address of the tenant segment is known to be in the rack.
+	mayAddRack  bool
 	appliedAt   fabric.Timestamp
 	digestDelta uint64
 	// previousCount is the tenant segment's changeCount before this change.

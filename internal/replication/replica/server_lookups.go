@@ -29,18 +29,24 @@ type partialSession struct {
 	// selections qualifies the outstanding requests, and has selectedCount keys.
 	selections    map[fabric.VNI]*wire.Selection
 	selectedCount int
-	// partialSegments has the ordinals of the tenant segments whose last answer was partial.
-	partialSegments bitSet
+	filters       table.Index[fabric.VNI, keyFilter]
 	// fills holds the paced requests, which have asked for fillSize records since there was last none. The next chunk is due at nextFillAt.
 	fills      []transfer
 	fillSize   int
 	nextFillAt fabric.Instant
 }
 
-// vacancies lists the tenant segments that have had a partial answer, whose vacated racks are sent at dueAt.
+// vacancies lists the tenant segments that some switch has imported on demand, whose vacated racks are sent at dueAt.
 type vacancies struct {
 	vnis  map[fabric.VNI]bool
 	dueAt fabric.Instant
+}
+
+func (v *vacancies) add(vni fabric.VNI) {
+	if v.vnis == nil {
+		v.vnis = map[fabric.VNI]bool{}
+	}
+	v.vnis[vni] = true
 }
 
 // handleLookupMessage reports whether message is about partial tables.
@@ -69,7 +75,10 @@ func (p *Peer) addSelection(part *wire.Selection) error {
 	if selection == nil {
 		selection = &wire.Selection{Keys: wire.Keys{VNI: part.VNI}}
 		p.selections[part.VNI] = selection
+		// The selection lists the keys of the earlier lookups, and the filter collects those of the later ones.
+		p.resetFilter(part.VNI)
 	}
+	p.addToFilter(&part.Keys, &foundRecords{})
 	selection.MACs, selection.IPs, selection.IsFill = append(selection.MACs, part.MACs...), append(selection.IPs, part.IPs...), part.IsFill
 	p.selectedCount += len(part.MACs) + len(part.IPs)
 	if p.selectedCount > maxSelectedCount || len(p.selections) > maxOutstandingCount {
@@ -154,6 +163,8 @@ func (p *Peer) sendPartialAnswer(request *transfer) (cost int) {
 	keys := wire.Keys{VNI: request.vni}
 	if selection := p.selections[request.vni]; selection != nil {
 		keys = selection.Keys
+	} else {
+		p.resetFilter(request.vni)
 	}
 	p.deleteSelection(request.vni)
 	var local []fabric.Address
@@ -169,17 +180,16 @@ func (p *Peer) sendPartialAnswer(request *transfer) (cost int) {
 		selected.MergeBinding(&record)
 	}
 	p.flush(false)
+	p.addToFilter(&keys, &found)
 	racks := segment.ListHostingRacks()
 	p.transport.Send(&wire.HostingRacks{VNI: request.vni, Racks: racks})
 	for queue := []transfer{*request}; len(queue) > 0; {
 		addressCount, _ := p.sendChunk(&queue, &s.chunk, func(fabric.VNI) answerSource { return answerSource{segment: &selected} })
 		s.Counters.BulkRecordsSent += uint64(addressCount)
 	}
-	if s.vacancies.vnis == nil {
-		s.vacancies.vnis = map[fabric.VNI]bool{}
+	if p.policy.IsOnDemand {
+		s.vacancies.add(request.vni)
 	}
-	s.vacancies.vnis[request.vni] = true
-	p.partialSegments.add(segment.ordinal)
 	return segmentCost + len(keys.MACs) + len(keys.IPs) + len(local) + len(racks)/segmentCost
 }
 
@@ -227,18 +237,20 @@ func (p *Peer) answerLookup(keys *wire.Keys) {
 	s := p.server
 	s.Counters.Lookups += uint64(len(keys.MACs) + len(keys.IPs))
 	p.flush(false)
+	var found foundRecords
 	if segment := s.GetTable(keys.VNI); segment != nil {
-		found := findRecords(segment, keys, nil)
-		for _, batch := range [...]changeBatch{
-			{addresses: wire.Addresses{Records: found.addresses}, bindings: wire.Bindings{Records: found.bindings}}, {addresses: wire.Addresses{Records: found.owners}},
-		} {
-			batch.send(p.transport)
-		}
+		found = findRecords(segment, keys, nil)
+	}
+	p.addToFilter(keys, &found)
+	for _, batch := range [...]changeBatch{
+		{addresses: wire.Addresses{Records: found.addresses}, bindings: wire.Bindings{Records: found.bindings}}, {addresses: wire.Addresses{Records: found.owners}},
+	} {
+		batch.send(p.transport)
 	}
 	p.transport.Send(&wire.LookupComplete{Keys: *keys})
 }
 
-// sendVacatedRacks tells the switches with a partial table which racks need its broadcasts no longer.
+// sendVacatedRacks tells the switches that import on demand which racks need its broadcasts no longer.
 func (s *Server) sendVacatedRacks(now fabric.Instant) {
 	v := &s.vacancies
 	if len(v.vnis) == 0 || now < v.dueAt {
@@ -253,7 +265,7 @@ func (s *Server) sendVacatedRacks(now fabric.Instant) {
 		}
 		vacated := wire.HostingRacks{VNI: vni, IsVacated: true, Racks: segment.TakeVacatedRacks()}
 		for _, p := range s.peers {
-			if len(vacated.Racks) > 0 && p.partialSegments.contains(segment.ordinal) && p.subscriptions.contains(segment.ordinal) && !p.isSuspended {
+			if len(vacated.Racks) > 0 && p.filters.Get(vni) != nil && !p.isSuspended {
 				p.flush(false)
 				p.transport.Send(&vacated)
 			}

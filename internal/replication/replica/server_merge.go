@@ -58,7 +58,8 @@ func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record
 		s.racks.postpone(now, record.Rack)
 	}
 	isNew := previous == fabric.NoRack && (isBulk || !record.IsWithdrawn())
-	if s.recordChange(now, segment, change{address: *record, origin: origin, serial: number, digestDelta: segment.GetDigest() - digest}, record.Rack, isNew, isBulk) {
+	added := change{address: *record, origin: origin, serial: number, digestDelta: segment.GetDigest() - digest, mayAddRack: segment.MayBeAloneInRack(record)}
+	if s.recordChange(now, segment, added, record.Rack, isNew, isBulk) {
 		s.applied.Add(now, record)
 	}
 	return true

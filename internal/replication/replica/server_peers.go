@@ -245,6 +245,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		return p.addTransfers(p.queueFills(now, message.Subscriptions))
 	case *wire.Unsubscribe:
 		for _, vni := range message.VNIs {
+			p.filters.Delete(vni)
 			if segment := s.segments.Get(vni); segment != nil {
 				p.subscriptions.remove(segment.ordinal)
 			}

@@ -47,7 +47,7 @@ func (p *Peer) isEager(entry *change) bool {
 	if p.isReflector {
 		return entry.origin == nil
 	}
-	return !entry.isMeshOnly && (p.ImportsAll || p.subscriptions.contains(entry.ordinal) || p.Racks.Contains(entry.address.Location()))
+	return !entry.isMeshOnly && (p.ImportsAll || p.subscriptions.contains(entry.ordinal) && !p.isFilteredOut(entry) || p.Racks.Contains(entry.address.Location()))
 }
 
 // CountUnsent returns zero unless the peer is owed an eager change, and else an upper bound of their number.

@@ -120,6 +120,11 @@ func (s *Segment) ListHostingRacks() []fabric.RackID {
 	return index.hosting
 }
 
+// MayBeAloneInRack reports whether record, which the table has, is live, and no index shows another live address in its rack.
+func (s *Segment) MayBeAloneInRack(record *fabric.Address) bool {
+	return !record.IsWithdrawn() && (s.indexes == nil || s.indexes.byRack == nil || s.indexes.byRack.racks.Get(record.Rack).liveCount == 1)
+}
+
 // TakeVacatedRacks returns, in ascending order, the racks without a live address that have had one since the last call.
 func (s *Segment) TakeVacatedRacks() (racks []fabric.RackID) {
 	index := s.getRackIndex()
