@@ -81,11 +81,11 @@ func (report *Report) formatPhases() []string {
 	if report.Hosts == nil || len(report.Phases) == 0 {
 		return nil
 	}
-	lines := []string{"", fmt.Sprintf("%-18s %7s %7s %7s %6s %6s %6s %6s  %s", "hosts finished, s", "50%", "90%", "all", "user", "kernel", "disk", "idle", "last")}
+	lines := []string{"", fmt.Sprintf("%-18s %7s %7s %7s %6s %6s %6s %6s %6s  %s", "hosts finished, s", "50%", "90%", "all", "user", "kernel", "disk", "idle", "stolen", "last")}
 	for _, phase := range report.Phases {
 		usage, scale := &phase.Usage, 100/max(phase.Usage.SumCoreSeconds(), 0.01)
-		lines = append(lines, fmt.Sprintf("%-18s %7.1f %7.1f %7.1f %5.0f%% %5.0f%% %5.0f%% %5.0f%%  %s", phase.Name, phase.Hosts.P50, phase.Hosts.P90, phase.Hosts.Max,
-			scale*usage.User, scale*(usage.Kernel+usage.Interrupts), scale*usage.DiskWait, scale*usage.Idle, phase.LastHost))
+		lines = append(lines, fmt.Sprintf("%-18s %7.1f %7.1f %7.1f %5.0f%% %5.0f%% %5.0f%% %5.0f%% %5.0f%%  %s", phase.Name, phase.Hosts.P50, phase.Hosts.P90, phase.Hosts.Max,
+			scale*usage.User, scale*(usage.Kernel+usage.Interrupts), scale*usage.DiskWait, scale*usage.Idle, scale*usage.Stolen, phase.LastHost))
 	}
 	return lines
 }

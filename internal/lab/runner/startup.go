@@ -24,8 +24,11 @@ const (
 	progressInterval = 5 * time.Second
 	// The pause between two polls grows with the number of nodes, so polling costs a fixed share of CPU.
 	minPollInterval, pollIntervalPerNode = 20 * time.Millisecond, 300 * time.Microsecond
+	// The status of a reflector visits each tenant segment.
+	pollIntervalPerSegment = 5 * time.Microsecond
 	// reannounceDelay is how long incomplete reflector tables must be constant before racks announce again.
 	reannounceDelay = 3 * time.Second
+	settleTimeout   = 10 * time.Second
 )
 
 // getCallLimit returns the number of parallel admin calls, which leaves most cores to the nodes.
@@ -38,6 +41,9 @@ type stage struct {
 	description string
 	nodes       []topology.NodeID
 	isReady     func(topology.NodeID, *api.Status) bool
+	// isUsable, if set, is the part of isReady that the next stage needs. On several hosts, where some session may always be
+	// down, it is enough once it has held for all nodes for settleTimeout. The initial checkpoints still judge the result.
+	isUsable func(topology.NodeID, *api.Status) bool
 	// retry, if set, is called after each reannounceDelay without progress.
 	retry func(context.Context) error
 }
@@ -60,6 +66,7 @@ func (instance *lab) converge(ctx context.Context) error {
 	}
 	isSettled := func(_ topology.NodeID, status *api.Status) bool { return status.IsSettled }
 	sessions := stage{timer: instance.startPhase("sessions"), description: "nodes have their sessions and links up", nodes: instance.listLocalIDs(layout.Nodes), isReady: isSettled}
+	sessions.isUsable = func(_ topology.NodeID, status *api.Status) bool { return status.IsServing }
 	if err := instance.waitForStage(ctx, sessions); err != nil {
 		return err
 	}
@@ -89,10 +96,13 @@ func (instance *lab) converge(ctx context.Context) error {
 		lastCount = status.AddressCount
 		return isConstant && lastCount > 0
 	}
+	hasNoPendingVM := func(_ topology.NodeID, status *api.Status) bool {
+		return status.Role == api.RoleRack && countPendingVMs(status) == 0
+	}
 	for index, next := range []stage{
-		{description: "rack processes have announced their VMs", nodes: slices.Concat(reflectors[:min(1, len(reflectors))], hosts), isReady: isAnnounced},
+		{description: "rack processes have announced their VMs", nodes: slices.Concat(reflectors[:min(1, len(reflectors))], hosts), isReady: isAnnounced, isUsable: hasNoPendingVM},
 		{description: "reflectors hold every address", nodes: reflectors, isReady: hasAddresses, retry: announce},
-		{description: "nodes are settled", nodes: slices.Concat(switches, hosts, reflectors), isReady: isComplete},
+		{description: "nodes are settled", nodes: slices.Concat(switches, hosts, reflectors), isReady: isComplete, isUsable: hasAddresses},
 	} {
 		next.timer = instance.startPhase([...]string{"announcement", "reflector_tables", "synchronization"}[index])
 		if err := instance.waitForStage(ctx, next); err != nil {
@@ -108,7 +118,8 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 	pending := slices.Clone(current.nodes)
 	statuses, failures := make([]api.Status, len(instance.members)), make([]error, len(instance.members))
 	progressAt, retriedAt, printedAt := time.Now(), time.Now(), time.Now()
-	timeout := stallTimeout
+	pollInterval := minPollInterval + time.Duration(len(instance.Topology.Segments))*pollIntervalPerSegment
+	timeout, unusableAt, wasUsable := stallTimeout, time.Now(), make([]bool, len(instance.members))
 	if instance.share != nil {
 		// A host with few switches sees no progress while the reflectors serve those of other hosts.
 		timeout = max(timeout, instance.share.JoinTimeout)
@@ -130,6 +141,16 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 			}
 			return isReady
 		})
+		for _, id := range pending {
+			wasUsable[id] = wasUsable[id] || instance.share != nil && current.isUsable != nil && failures[id] == nil && current.isUsable(id, &statuses[id])
+			if !wasUsable[id] {
+				unusableAt = time.Now()
+			}
+		}
+		if len(pending) > 0 && time.Since(unusableAt) > settleTimeout {
+			instance.printProgress("continuing although %d nodes are not settled, such as %s: %v", len(pending), instance.Topology.Nodes[pending[0]].Name, statuses[pending[0]].Reasons)
+			pending = nil
+		}
 		if len(pending) == 0 {
 			current.timer.finishHost()
 			defer instance.recordPhase(current.timer)
@@ -162,7 +183,7 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 			instance.printProgress("%s", summary)
 			printedAt = time.Now()
 		}
-		if err := sleep(ctx, minPollInterval+time.Duration(len(pending))*pollIntervalPerNode); err != nil {
+		if err := sleep(ctx, pollInterval+time.Duration(len(pending))*pollIntervalPerNode); err != nil {
 			return err
 		}
 	}
