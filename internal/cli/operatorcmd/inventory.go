@@ -18,6 +18,8 @@ const certificateVariable = "EVPN_CERTIFICATE"
 // inventoryOptions holds the flags that reach nodes over the network.
 type inventoryOptions struct {
 	inventoryPath, certificatePath string
+	// isPartial lets openInventory leave out the rack processes, which the command finds by rack, if at all.
+	isPartial bool
 }
 
 // registerInventory must follow the registration of --admin.
@@ -29,7 +31,11 @@ func (options *inventoryOptions) registerInventory(command *cobra.Command) {
 }
 
 func (options *inventoryOptions) openInventory(timeouts operator.Timeouts) (*operator.Fabric, error) {
-	inventory, err := deploy.LoadInventory(options.inventoryPath)
+	load := deploy.LoadInventory
+	if options.isPartial {
+		load = deploy.LoadRouters
+	}
+	inventory, err := load(options.inventoryPath)
 	if err != nil {
 		return nil, fmt.Errorf("--inventory: %w", err)
 	}

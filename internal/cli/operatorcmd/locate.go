@@ -54,6 +54,7 @@ a node disagrees or does not answer, or too many tenant segments match; 2 if no 
 		}
 		return err
 	})
+	command.PreRun = func(*cobra.Command, []string) { options.isPartial = !isPortName }
 	options.register(command)
 	addVNIFlag(command, &vni)
 	command.Flags().BoolVar(&isPortName, "name", false, "ADDRESS is the name of a port, for which every rack process is asked")

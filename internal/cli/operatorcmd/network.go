@@ -76,7 +76,7 @@ func addRequiredVNIFlag(command *cobra.Command, vni *fabric.VNI, usage string) {
 
 func newCreateNetworkCommand(options *queryOptions) *cobra.Command {
 	var request api.CreateNetworkRequest
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use: "create NAME --vni NUMBER", Short: "Create a network without subnets", Args: cobra.ExactArgs(1),
 		Example: "  evpn network create blue --vni 50001 -i inventory.yaml",
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
@@ -90,7 +90,7 @@ func newCreateNetworkCommand(options *queryOptions) *cobra.Command {
 func newAddSubnetCommand(options *queryOptions) *cobra.Command {
 	var request api.AddSubnetRequest
 	var gateways, servers []string
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use: "add-subnet NETWORK --vni NUMBER --gateway ADDRESSES", Short: "Route a tenant segment in a network, or change its settings there", Args: cobra.ExactArgs(1),
 		Example: "  evpn network add-subnet blue --vni 101 --gateway 10.0.1.1/24,fd00:1::1/64 --dhcp --dns 10.0.0.2 -i inventory.yaml",
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
@@ -116,7 +116,7 @@ func newAddSubnetCommand(options *queryOptions) *cobra.Command {
 
 func newRemoveSubnetCommand(options *queryOptions) *cobra.Command {
 	var request api.RemoveSubnetRequest
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use: "remove-subnet NETWORK --vni NUMBER", Short: "Stop routing a tenant segment; its VMs stay", Args: cobra.ExactArgs(1),
 		Example: "  evpn network remove-subnet blue --vni 101 -i inventory.yaml",
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
@@ -128,7 +128,7 @@ func newRemoveSubnetCommand(options *queryOptions) *cobra.Command {
 }
 
 func newDeleteNetworkCommand(options *queryOptions) *cobra.Command {
-	return options.withFabric(&cobra.Command{
+	return options.withRouters(&cobra.Command{
 		Use: "delete NETWORK", Short: "Delete a network with its subnets; their VMs stay", Args: cobra.ExactArgs(1),
 		Example: "  evpn network delete blue -i inventory.yaml",
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
@@ -139,7 +139,7 @@ func newDeleteNetworkCommand(options *queryOptions) *cobra.Command {
 
 func newListNetworksCommand(options *queryOptions) *cobra.Command {
 	var filter api.NetworkFilter
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use: "list [NETWORK]", Short: "Show the networks, their subnets and any conflict", Args: cobra.MaximumNArgs(1),
 		Example: "  evpn network list -i inventory.yaml\n  evpn network list --vni 101 --node leaf-1 -i inventory.yaml",
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {

@@ -51,7 +51,7 @@ func (options *queryOptions) openFabric(command *cobra.Command) (*operator.Fabri
 		timeouts.StragglerTimeout = stragglerTimeout
 	}
 	if command.Flags().Changed("inventory") {
-		return options.openInventory(timeouts)
+		return options.openNamedNodes(timeouts)
 	}
 	if len(options.socketPaths) > 0 {
 		return operator.OpenSockets(command.Context(), options.socketPaths, timeouts)
@@ -61,6 +61,18 @@ func (options *queryOptions) openFabric(command *cobra.Command) (*operator.Fabri
 		err = fmt.Errorf("%w, or name the nodes with --inventory or --admin", err)
 	}
 	return opened, err
+}
+
+// openNamedNodes reads only the reflectors and switches of a large inventory, if --node names no other node.
+func (options *queryOptions) openNamedNodes(timeouts operator.Timeouts) (*operator.Fabric, error) {
+	nodes, err := options.openInventory(timeouts)
+	if err == nil && nodes.Inventory.IsPartial() {
+		if _, findErr := options.selectTargets(nodes); findErr != nil {
+			options.isPartial = false
+			return options.openInventory(timeouts)
+		}
+	}
+	return nodes, err
 }
 
 // fabricAction is the body of a command that works on a fabric.
@@ -82,6 +94,12 @@ func (options *queryOptions) withFabric(command *cobra.Command, action fabricAct
 		return err
 	}
 	return command
+}
+
+// withRouters is withFabric for an action that needs no rack process but those of --node and of Fabric.FindRackProcesses.
+func (options *queryOptions) withRouters(command *cobra.Command, action fabricAction) *cobra.Command {
+	command.PreRun = func(*cobra.Command, []string) { options.isPartial = true }
+	return options.withFabric(command, action)
 }
 
 // completeNodes completes the names of the nodes that have one of roles.

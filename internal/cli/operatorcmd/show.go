@@ -43,6 +43,7 @@ nothing matched; 2 if no node answered or the command line is invalid.`,
 		newShowListCommand(options, "bfd", "BFD sessions", client.Bind(api.ListBFDSessions, api.Empty{}), formatBFDSession, api.RoleReflector, api.RoleSwitch),
 		newShowListCommand(options, "links", "links as their racks see them", (*client.Client).GetLinks, formatLink, api.RoleRack),
 	)
+	command.PersistentPreRun = func(*cobra.Command, []string) { options.isPartial = len(options.nodeNames) > 0 }
 	return command
 }
 
@@ -108,7 +109,7 @@ func (options *queryOptions) selectRackSwitches(ctx context.Context, nodes *oper
 
 func newShowSegmentsCommand(options *queryOptions) *cobra.Command {
 	var rack fabric.RackID
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use:     "es",
 		Short:   "Show Ethernet segments (racks) and the state of their attachments",
 		Long:    "Show Ethernet segments as one reflector has them, or one rack as each of its switches has it.\nThe exit code is 1 if their settings for the rack differ.",
@@ -151,7 +152,7 @@ func requireEqualSettings(answers []nodeAnswer[[]api.EthernetSegmentInfo]) error
 
 func newShowForwardersCommand(options *queryOptions) *cobra.Command {
 	var filter api.ElectionFilter
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use:     "df --rack ID",
 		Short:   "Show a rack's designated forwarder of each tenant segment, and why it won",
 		Long:    "Ask each switch of a rack for its elections. A tenant segment on which they disagree has several rows.",

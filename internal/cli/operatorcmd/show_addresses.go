@@ -88,7 +88,7 @@ func listVTEPs(members []api.MemberInfo) (vteps []fabric.RouterID) {
 
 func newShowMACCommand(options *queryOptions) *cobra.Command {
 	var filter api.AddressFilter
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use:     "mac [ADDRESS]",
 		Short:   "Show a node's MAC table, or where each node has one address",
 		Example: "  evpn show mac --vni 1 --node switch-0\n  evpn show mac 02:00:00:00:00:01\n  evpn show mac 0200.0000.000a --vni 100 --admin switch.sock",
@@ -138,7 +138,7 @@ func showAddress(command *cobra.Command, options *queryOptions, nodes *operator.
 
 func newShowVNICommand(options *queryOptions) *cobra.Command {
 	var filter api.TenantSegmentFilter
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use:     "vni",
 		Short:   "Show tenant segments: all of them, or those that a switch imports",
 		Example: "  evpn show vni\n  evpn show vni --node switch-0",
@@ -158,7 +158,7 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 	var filter api.AddressFilter
 	var routeTypes []int
 	var network string
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use:     "routes",
 		Short:   "Show EVPN routes of types 1 to 5",
 		Example: "  evpn show routes --rack 1\n  evpn show routes --vni 3 --node switch-0\n  evpn show routes --type 1,4\n  evpn show routes --network blue",

@@ -15,7 +15,7 @@ import (
 
 func newShowIPCommand(options *queryOptions) *cobra.Command {
 	var filter api.AddressFilter
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use:     "ip [ADDRESS]",
 		Short:   "Show the IPv6 and further IPv4 addresses that a node binds to MACs",
 		Example: "  evpn show ip --vni 100 --admin switch.sock\n  evpn show ip fd00::2 --admin switch.sock",

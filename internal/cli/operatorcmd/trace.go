@@ -24,7 +24,7 @@ func newTraceCommand() *cobra.Command {
 	var options queryOptions
 	var flow operator.Flow
 	var ingressName string
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use:   "trace SOURCE [DESTINATION]",
 		Short: "Follow a unicast or a broadcast through the switches' live tables",
 		Long: `Follow a UDP datagram between two VMs, given by MAC or IP address, through the forwarding code
@@ -212,7 +212,7 @@ func newCaptureCommand() *cobra.Command {
 	var path string
 	var maxFrames int
 	var duration time.Duration
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use:   "capture SWITCH --rack ID --output FILE",
 		Short: "Capture the frames of a switch's link to a rack as pcap",
 		Long: `Capture the Ethernet frames of a switch's link to a rack, in both directions, as pcap.

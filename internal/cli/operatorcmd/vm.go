@@ -27,7 +27,8 @@ type vmOptions struct {
 	inventoryOptions
 	socketPath string
 	vm         api.VM
-	// nodes is nil without --inventory. client is that of the process of vm.Rack.
+	// nodes and host are nil without --inventory. host and client are those of the process of vm.Rack.
+	host   *operator.Node
 	nodes  *operator.Fabric
 	client *client.Client
 }
@@ -48,19 +49,23 @@ func (options *vmOptions) openClient(command *cobra.Command, _ []string) (err er
 		options.client = client.NewUnix(options.socketPath)
 		return nil
 	}
+	// An update also looks for the VM's ports in every other rack.
+	options.isPartial = command.Flags().Changed("rack") && command.Name() != "update"
 	options.nodes, err = options.openInventory(operator.Timeouts{Timeout: vmCallTimeout, StragglerTimeout: stragglerTimeout})
 	if err == nil && command.Flags().Changed("rack") {
-		options.client, err = options.findClient(options.vm.Rack)
+		if options.host, err = options.findHost(options.vm.Rack); err == nil {
+			options.client = options.host.Client
+		}
 	}
 	return err
 }
 
-func (options *vmOptions) findClient(rack fabric.RackID) (*client.Client, error) {
-	hosts := options.nodes.ListRackProcesses(rack)
+func (options *vmOptions) findHost(rack fabric.RackID) (*operator.Node, error) {
+	hosts, err := options.nodes.FindRackProcesses(rack)
 	if len(hosts) == 0 {
-		return nil, fmt.Errorf("rack %d is not in %s", rack, options.inventoryPath)
+		return nil, cmp.Or(err, fmt.Errorf("rack %d is not in %s", rack, options.inventoryPath))
 	}
-	return hosts[0].Client, nil
+	return hosts[0], nil
 }
 
 func (options *vmOptions) addFlags(command *cobra.Command) {
@@ -256,7 +261,7 @@ func newVMListCommand() *cobra.Command {
 func (options *vmOptions) listFabricVMs(command *cobra.Command, query operator.Query[[]api.VMStatus]) error {
 	hosts := options.nodes.ListNodes(api.RoleRack)
 	if options.client != nil {
-		hosts = options.nodes.ListRackProcesses(options.vm.Rack)
+		hosts = []*operator.Node{options.host}
 	}
 	answers, firstErr := operator.AskNodes(command.Context(), options.nodes, hosts, query)
 	if firstErr != nil && len(hosts) == 1 {

@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/client"
+	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // vmDestination holds the flags that name the rack to which a VM moves.
@@ -27,7 +28,10 @@ func (destination *vmDestination) addFlags(command *cobra.Command, source *vmOpt
 	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
 		destination.client = client.NewUnix(cmp.Or(destination.socketPath, source.socketPath))
 		if err = source.openClient(command, arguments); err == nil && source.nodes != nil && command.Flags().Changed("to-rack") {
-			destination.client, err = source.findClient(destination.rack)
+			var host *operator.Node
+			if host, err = source.findHost(destination.rack); err == nil {
+				destination.client = host.Client
+			}
 		}
 		return err
 	}

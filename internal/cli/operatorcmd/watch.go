@@ -19,7 +19,7 @@ import (
 func newWatchCommand() *cobra.Command {
 	var options queryOptions
 	var settings client.WatchOptions
-	command := options.withFabric(&cobra.Command{
+	command := options.withRouters(&cobra.Command{
 		Use:   "watch",
 		Short: "Print each move, creation and withdrawal of an address as it happens",
 		Long: `Print one line for each change of an address's rack or IP, and for each withdrawal, until Ctrl-C.

@@ -59,6 +59,8 @@ type Inventory struct {
 	document         *config.Document
 	// reflectorIndexes and switchIndexes are keyed by name.
 	reflectorIndexes, switchIndexes map[string]int
+	// omitted is nil unless IsPartial.
+	omitted *rackProcessList
 	// limits is keyed by name, and set by KeepLimits.
 	limits map[string]nodeLimits
 }
@@ -123,7 +125,7 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 		return nil, err
 	}
 	source.path, source.text, source.loadedText, source.document = path, data, data, document
-	check := validator{document: document, firstPaths: map[any]string{}, siteRegions: map[fabric.SiteID]uint16{}, validName: regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)}
+	check := newValidator(document)
 	check.requireSettings(source)
 	for index, node := range source.Reflectors {
 		check.requireRouter(fmt.Sprintf("reflectors[%d]", index), node.Router)
@@ -135,6 +137,13 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 		check.requireReferences(prefix+".reflectors", node.Reflectors, source.reflectorIndexes, "reflector")
 		source.switchIndexes[node.Router.Name] = index
 	}
+	check.requireRackProcesses(source)
+	check.requireSpeakers(source)
+	check.requireLimits(source)
+	return source, check.err
+}
+
+func (check *validator) requireRackProcesses(source *Inventory) {
 	for index, node := range source.RackProcesses {
 		prefix := fmt.Sprintf("rack_processes[%d]", index)
 		check.requireProcess(prefix, node.Name, node.Listen)
@@ -145,9 +154,6 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 			check.requirePermittedVMs(rackPrefix, current)
 		}
 	}
-	check.requireSpeakers(source)
-	check.requireLimits(source)
-	return source, check.err
 }
 
 // requirePermittedVMs reports a VM that its switches would refuse. No node's file has both settings. The order of
@@ -188,6 +194,10 @@ type validator struct {
 	firstPaths  map[any]string
 	siteRegions map[fabric.SiteID]uint16
 	err         error
+}
+
+func newValidator(document *config.Document) *validator {
+	return &validator{document: document, firstPaths: map[any]string{}, siteRegions: map[fabric.SiteID]uint16{}, validName: regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)}
 }
 
 func (check *validator) require(isValid bool, path, format string, arguments ...any) {

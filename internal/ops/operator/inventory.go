@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"context"
+	"fmt"
 	"slices"
 
 	"bilvane.example/evpn/api"
@@ -37,4 +39,31 @@ func (f *Fabric) GetCertificateStatus() *api.CertificateStatus {
 // ListRackProcesses returns the rack processes that may host rack. An inventory names at most one.
 func (f *Fabric) ListRackProcesses(rack fabric.RackID) []*Node {
 	return slices.DeleteFunc(f.ListNodes(api.RoleRack), func(member *Node) bool { return f.Inventory != nil && !slices.Contains(member.Racks, rack) })
+}
+
+// FindRackProcesses is ListRackProcesses for a fabric whose inventory may be partial.
+func (f *Fabric) FindRackProcesses(rack fabric.RackID) (hosts []*Node, _ error) {
+	if f.Inventory == nil || !f.Inventory.IsPartial() {
+		return f.ListRackProcesses(rack), nil
+	}
+	selected, err := f.Inventory.SelectRacks(rack)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range selected.ListMembers() {
+		if member.Role == api.RoleRack && slices.Contains(member.Racks, rack) {
+			hosts = append(hosts, openMember(member, f.credentials))
+		}
+	}
+	return hosts, nil
+}
+
+// askRack runs query on each process that may host rack.
+func askRack[Result any](ctx context.Context, f *Fabric, rack fabric.RackID, query Query[Result]) []Answer[Result] {
+	hosts, err := f.FindRackProcesses(rack)
+	if err != nil {
+		return []Answer[Result]{{Node: fmt.Sprint("rack ", rack), Error: err.Error()}}
+	}
+	answers, _ := AskNodes(ctx, f, hosts, query)
+	return answers
 }

@@ -172,7 +172,7 @@ func (f *Fabric) selectIngresses(ctx context.Context, source *Node, flow *Flow, 
 	case trace.IsFromThirdParty:
 		return f.listVXLANReceivers(ctx, source, fabric.Key{VNI: origin.VNI, MAC: trace.Destination})
 	}
-	answers, _ := AskNodes(ctx, f, f.ListRackProcesses(origin.Rack), client.Bind(api.SelectIngress, api.TraceRequest{Datagram: datagram}))
+	answers := askRack(ctx, f, origin.Rack, client.Bind(api.SelectIngress, api.TraceRequest{Datagram: datagram}))
 	for _, answer := range answers {
 		if answer.Result != 0 {
 			return []fabric.RouterID{answer.Result}, nil
