@@ -38,6 +38,7 @@ const (
 	ReasonDevicesFailed        ReasonKind = "devices_failed"
 	ReasonDiskFailing          ReasonKind = "disk_failing"
 	ReasonDiskBacklog          ReasonKind = "disk_backlog"
+	ReasonSegmentQuarantined   ReasonKind = "segment_quarantined"
 )
 
 var reasonTemplates = map[ReasonKind]string{
@@ -66,6 +67,7 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonVMsDuplicate:         "VMs in {rack} whose address another rack has too: {count}",
 	ReasonDevicesFailed:        "VMs in {rack} whose device has failed: {count}",
 	ReasonDiskBacklog:          "records not yet on disk: {count}",
+	ReasonSegmentQuarantined:   "VNI {vni} of {peer} is quarantined after repeated crashes",
 }
 
 // IsRoutine reports whether kind is work in progress, which a healthy node has briefly whenever VMs move.
@@ -79,6 +81,7 @@ type Reason struct {
 	// Peer is the other end of a session, or the switch of a rack process's link.
 	Peer  fabric.RouterID `json:"peer,omitzero"`
 	Rack  fabric.RackID   `json:"rack,omitzero"`
+	VNI   fabric.VNI      `json:"vni,omitzero"`
 	Count int             `json:"count,omitzero"`
 }
 
@@ -120,7 +123,7 @@ func (reason Reason) Describe(getName func(fabric.RouterID) string) string {
 	if reason.Peer != 0 {
 		link = fmt.Sprintf("the link of %s to %s", rack, peer)
 	}
-	return strings.NewReplacer("{peer}", peer, "{rack}", rack, "{link}", link, "{count}", strconv.Itoa(reason.Count)).Replace(template)
+	return strings.NewReplacer("{peer}", peer, "{rack}", rack, "{link}", link, "{vni}", fmt.Sprint(reason.VNI), "{count}", strconv.Itoa(reason.Count)).Replace(template)
 }
 
 // maxSummarizedReasons keeps a summary to one line. A reflector can have a reason per switch.

@@ -86,6 +86,10 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} keeps {{ $value }} tombstones, because a reflector is away or cannot write. Repair or retire that one."}
+      - alert: EVPNSegmentQuarantined
+        expr: evpn_unsettled_reasons{kind="segment_quarantined"} > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} has crashed twice on one input, and ignores a tenant segment of a peer."}
       - alert: EVPNDiskFailing
         expr: evpn_unsettled_reasons{kind="disk_failing"} > 0
         for: 30s

@@ -141,6 +141,7 @@ tests:
       - {series: 'evpn_reflector_commit_failures_total{node="rr-4"}', values: 0+60x20}
       - {series: 'evpn_unsettled_reasons{node="rr-1", kind="session_down"}', values: 1x20}
       - {series: 'evpn_unsettled_reasons{node="rr-4", kind="disk_failing"}', values: 1x20}
+      - {series: 'evpn_unsettled_reasons{node="rr-3", kind="segment_quarantined"}', values: 1x20}
       - {series: 'evpn_disk_size_bytes{node="rr-1"}', values: 1000x20}
       - {series: 'evpn_disk_size_bytes{node="rr-2"}', values: 1000x20}
       - {series: 'evpn_disk_available_bytes{node="rr-1"}', values: 50x20}
@@ -151,6 +152,11 @@ tests:
         exp_alerts:
           - exp_labels: {node: rr-2, severity: critical}
             exp_annotations: {summary: "rr-2 has records to write, and no commit has ended for 2 minutes."}
+      - eval_time: 6m
+        alertname: EVPNSegmentQuarantined
+        exp_alerts:
+          - exp_labels: {node: rr-3, kind: segment_quarantined, severity: critical}
+            exp_annotations: {summary: "rr-3 has crashed twice on one input, and ignores a tenant segment of a peer."}
       - eval_time: 6m
         alertname: EVPNDiskFailing
         exp_alerts:

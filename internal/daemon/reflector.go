@@ -44,6 +44,9 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	}()
 	machine := reflector.New(settings, process.getEnvironment(), disk)
 	disk.handleResult = machine.HandleCommit
+	crashes := loadCrashFile(settings.DataDir, logger)
+	machine.SetCrashes(crashes.crashes)
+	defer crashes.recordCrash(machine)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if !disk.startLoad(process.driver, machine, stop) {

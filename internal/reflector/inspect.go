@@ -99,6 +99,7 @@ func (r *Reflector) listReasons() (reasons api.Reasons) {
 	reasons.AddIf(!r.recovery.isServing, api.Reason{Kind: api.ReasonCatchingUp})
 	reasons.AddIf(r.isDrained, api.Reason{Kind: api.ReasonDrained})
 	reasons.AddIf(r.disk.HasFailed(), api.Reason{Kind: api.ReasonDiskFailing})
+	reasons = append(reasons, listQuarantineReasons(r.server)...)
 	unsavedCount := r.disk.CountUnsaved()
 	reasons.AddIf(unsavedCount >= maxSettledUnsavedCount, api.Reason{Kind: api.ReasonDiskBacklog, Count: unsavedCount})
 	awaited, skipped := r.server.Tracker.ListUncovered()

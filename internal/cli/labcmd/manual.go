@@ -118,12 +118,12 @@ func newFaultCommand() *cobra.Command {
 		Long: `Inject a fault into the running lab. The flags are the keys of a scenario's fault.
 
 ACTION is link_down, link_blackhole, kill, pause, partition, impair, clock_skew, drain, evacuate,
-slow_disk or full_disk.`,
+slow_disk, full_disk or poison.`,
 		Example: `  evpn lab fault link_down --rack 0 --df --for 5s
   evpn lab fault kill --role reflector --index 1 --disk empty
   evpn lab fault partition --site 0 --plane control
   evpn lab fault undo`,
-		ValidArgs: []string{"link_down", "link_blackhole", "kill", "pause", "partition", "impair", "clock_skew", "drain", "evacuate", "slow_disk", "full_disk"},
+		ValidArgs: []string{"link_down", "link_blackhole", "kill", "pause", "partition", "impair", "clock_skew", "drain", "evacuate", "slow_disk", "full_disk", "poison"},
 		Args:      cobra.ExactArgs(1),
 	}, func(command *cobra.Command, lab *control.Directory, arguments []string) (any, string, error) {
 		fault, err := parseFaultFlags(command, lab.Topology.Scenario, arguments[0])

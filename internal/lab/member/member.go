@@ -50,6 +50,9 @@ func Join(self daemon.Node, environment *node.Environment) (daemon.Lab, error) {
 		Network: environment.Network, Seed: environment.Seed, Logger: environment.Logger, HasHostClock: true,
 	})
 	environment.Network, environment.Observer = emulator, recorder
+	if role == history.RoleReflector {
+		environment.Observer = poisonedObserver{environment.Observer, filepath.Join(lab.Directory, lab.Name+control.CrashSuffix)}
+	}
 	self.Admin.EnableProfiling()
 	return &member{self: self, subscriber: subscriber, emulator: emulator, recorder: recorder}, nil
 }

@@ -29,6 +29,7 @@ func (m *member) NewRackMachine(settings config.RackHost, environment node.Envir
 	layout := topology.Build(directory.Topology.Scenario, directory.Topology.Nodes[0].Endpoint.Port)
 	load := workload.New(settings, environment, plan.Build(layout), m.recorder)
 	m.handleWorkload(load)
+	m.handlePoison(load.Host)
 	return load, load.Host, daemon.LocalInputs{SetCarrier: load.SetCarrier}, nil
 }
 

@@ -24,9 +24,9 @@ func NewDirectory(layout *topology.Topology) *faults.Directory {
 }
 
 // ConvertToCondition returns fault as the nodes' fault hooks apply it. It reports false for kill
-// and pause, which are signals, and for evacuate and burst, which are in Plan.Events.
+// and pause, which are signals, for evacuate and burst, which are in Plan.Events, and for poison, which is a VM.
 func (fault *Fault) ConvertToCondition(layout *topology.Topology) (faults.Fault, bool) {
-	if fault.Action == scenario.ActionKill || fault.Action == scenario.ActionPause || fault.Action.IsLoad() {
+	if fault.Action == scenario.ActionKill || fault.Action == scenario.ActionPause || fault.Action == scenario.ActionPoison || fault.Action.IsLoad() {
 		return faults.Fault{}, false
 	}
 	condition := faults.Fault{

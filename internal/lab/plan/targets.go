@@ -43,7 +43,7 @@ func (resolver *Resolver) ResolveFault(source scenario.Fault, active []Fault) (F
 		fault.Links = drawSample(resolver.random, resolver.matchLinks(target, active), target.Count)
 	case scenario.RoleRack:
 		fault.Racks = drawSample(resolver.random, resolver.matchRacks(target, target.Index), target.Count)
-		if !source.Action.IsLoad() && source.Action != scenario.ActionClockSkew {
+		if !source.Action.IsLoad() && source.Action != scenario.ActionClockSkew && source.Action != scenario.ActionPoison {
 			fault.Links = resolver.listRackLinks(fault.Racks)
 		}
 	default:

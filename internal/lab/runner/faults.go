@@ -36,6 +36,8 @@ func (instance *lab) injectFault(fault *plan.Fault) (*injection, error) {
 	switch {
 	case isCondition:
 		applied.condition, err = instance.publisher.Add(condition)
+	case fault.Action == scenario.ActionPoison:
+		err = instance.setPoison(fault, true)
 	case fault.Action == scenario.ActionKill:
 		for _, id := range instance.filterLocal(fault.Nodes) {
 			instance.killNode(id, fault.Disk)
@@ -58,6 +60,8 @@ func (instance *lab) undoFault(ctx context.Context, applied *injection) error {
 	switch {
 	case applied.condition != 0:
 		err = instance.publisher.Remove(applied.condition)
+	case fault.Action == scenario.ActionPoison:
+		err = instance.setPoison(fault, false)
 	case fault.Action == scenario.ActionKill:
 		err = instance.forEachNode(ctx, instance.filterLocal(fault.Nodes), machine.ForkThreadCount, instance.restartNode)
 	case fault.Action == scenario.ActionPause:

@@ -70,6 +70,7 @@ type lab struct {
 	phases []history.Phase
 	// diskWork tracks the goroutines that prepare the disks of killed nodes.
 	diskWork sync.WaitGroup
+	crashes  crashSupervisor
 	// stopNodes is idempotent.
 	stopNodes func()
 	// cleanups run in reverse order.
@@ -167,6 +168,7 @@ func (instance *lab) prepare(source *scenario.Scenario) (err error) {
 	}
 	instance.launcher = machine.NewLauncher()
 	instance.stopNodes = sync.OnceFunc(func() {
+		instance.crashes.stop()
 		instance.launcher.Close()
 		instance.diskWork.Wait()
 	})
@@ -257,6 +259,9 @@ func (instance *lab) startNode(id topology.NodeID) error {
 		environment = []string{fmt.Sprint("GOMAXPROCS=", max(4, runtime.NumCPU()/len(instance.listLocalIDs(instance.Topology.Reflectors))))}
 	}
 	child, err := instance.launcher.Start(cmp.Or(instance.members[id].binaryPath, ownBinaryPath), arguments, environment, node.Role == scenario.RoleSwitch, logPath, func(child *machine.Process) {
+		if instance.superviseCrash(id) {
+			return
+		}
 		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.DescribeExit(), readLogTail(logPath)))
 	})
 	if err != nil {

@@ -148,7 +148,7 @@ func (instance *lab) executeLoad(ctx context.Context, schedule *plan.Plan, run *
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	run.Faults = append(run.Faults, manualFaults...)
+	run.Faults = slices.Concat(run.Faults, manualFaults, instance.crashes.stop())
 	meter.recordPeakRSS(run)
 	return instance.writeCheckpoints(ctx)
 }

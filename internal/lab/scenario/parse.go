@@ -174,7 +174,7 @@ func (indexes *Indexes) UnmarshalYAML(node *yaml.Node) error {
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (action *Action) UnmarshalText(text []byte) (err error) {
 	*action, err = config.ParseEnum(string(text), ActionLinkDown, ActionLinkBlackhole, ActionKill, ActionPause,
-		ActionPartition, ActionImpair, ActionClockSkew, ActionDrain, ActionEvacuate, ActionBurst, ActionSlowDisk, ActionFullDisk)
+		ActionPartition, ActionImpair, ActionClockSkew, ActionDrain, ActionEvacuate, ActionBurst, ActionSlowDisk, ActionFullDisk, ActionPoison)
 	return err
 }
 

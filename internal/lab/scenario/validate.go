@@ -47,6 +47,7 @@ var (
 		ActionBurst:         {[]Role{RoleRack}, []string{"creations_per_second", "segment"}},
 		ActionSlowDisk:      {[]Role{RoleReflector}, []string{"delay"}},
 		ActionFullDisk:      {[]Role{RoleReflector}, nil},
+		ActionPoison:        {[]Role{RoleRack}, nil},
 	}
 )
 

@@ -3,10 +3,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
@@ -82,6 +84,10 @@ func RunWithTiming(source *scenario.Scenario, stream TimingStream, logOutput io.
 			result.Err = fmt.Errorf("panic at %s s: %v\n%s", formatTime(s.now, s.record.LoadStart), cause, debug.Stack())
 		}
 	}()
+	if slices.ContainsFunc(source.Faults, func(fault scenario.Fault) bool { return fault.Action == scenario.ActionPoison }) {
+		result.Err = errors.New("the action poison crashes real processes: use 'evpn lab run'")
+		return result
+	}
 	if result.Err = s.startFabric(); result.Err == nil {
 		s.runLoad()
 	}

@@ -122,8 +122,10 @@ func (b *Barriers[S]) ReceiveBarrier(p S, id uint64) {
 	w := waiter[S]{peer: p, id: id, position: b.config.Disk.AddBarrier(), claims: state.claims, sequences: state.sequences}
 	isRefused := p.GetReplica().TakeDropped() || state.hasRefusedRoutes
 	state.claims, state.sequences, state.hasRefusedRoutes = nil, nil, false
-	switch {
-	case isRefused:
+	switch isQuarantined := p.GetReplica().TakeQuarantined(); {
+	case isQuarantined && !isReflector:
+		// A switch repeats a refused batch at once. Without an answer it backs off, and tries its other reflectors.
+	case isRefused || isQuarantined:
 		p.Send(&wire.BarrierAck{ID: id, IsRefused: true})
 	case !isReflector && len(b.open) < maxWaiters && len(w.claims) < maxClaims:
 		b.open = append(b.open, w)

@@ -82,6 +82,7 @@ type Server struct {
 	unverifiedRecords unverifiedRecords
 	unproven          unprovenRecords
 	racks             rackAnswers
+	quarantine        quarantine
 	// denied holds the unverified records that their racks have denied, until releaseDenials.
 	denied  map[unverifiedKey]*suspicion
 	restore restoreState

@@ -101,7 +101,7 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			s.PrefetchBatch(index, len(records), func(index int) fabric.Key { return records[index].Key })
 		}
 		record := &records[index]
-		if !p.isReflector && !p.session.AdmitAddress(now, record, isRoute) {
+		if !p.beginInput(record.Key, !message.IsBulk) || !p.isReflector && !p.session.AdmitAddress(now, record, isRoute) {
 			continue
 		}
 		if segment == nil || segment.VNI() != record.VNI {
@@ -146,6 +146,9 @@ func (p *Peer) receiveBindings(now fabric.Instant, message *wire.Bindings) {
 	s, isRoute := p.server, !p.isReflector && !message.IsBulk
 	unknownWatermark := p.getUnknownWatermark(now, !isRoute)
 	for _, record := range message.Records {
+		if !p.beginInput(fabric.Key{VNI: record.VNI, MAC: record.MAC}, false) {
+			continue
+		}
 		if !p.isReflector && !p.session.AdmitBinding(&record, isRoute) || isOldBinding(&record, unknownWatermark) && p.postponeCopy(&unverifiedBinding{record}) {
 			continue
 		}

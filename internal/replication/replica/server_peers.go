@@ -66,6 +66,8 @@ type peerSession struct {
 	denial wire.Denial
 	// hasDropped means that a record since the last call of TakeDropped was not merged.
 	hasDropped bool
+	// hasQuarantined is the next result of TakeQuarantined.
+	hasQuarantined bool
 }
 
 type bitSet []uint64
@@ -202,7 +204,9 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 		if !p.isIntroduced {
 			return true, ErrNotIntroduced
 		}
-		return true, p.receiveMessage(now, message)
+		err = p.receiveMessage(now, message)
+		p.server.quarantine.current = Input{}
+		return true, err
 	}
 	return p.handleLookupMessage(message)
 }
@@ -329,7 +333,9 @@ func (p *Peer) receiveOffer(offer *wire.Offer) error {
 		return nil
 	}
 	for _, offered := range offer.Segments {
-		p.addOffer(p.findSegment(offered.VNI), offered)
+		if !p.isQuarantined(offered.VNI) {
+			p.addOffer(p.findSegment(offered.VNI), offered)
+		}
 	}
 	if s.hasRequests = true; len(p.pulls) > maxOutstandingCount {
 		return ErrOutstanding

@@ -223,6 +223,10 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 		isUnheard := func(p *Peer) bool { return !p.isReflector && !p.source.HasEverBeenFlushed() }
 		r.hasHeardSwitches = !slices.ContainsFunc(s.peers, isUnheard) || now.Sub(r.startedAt) >= MaxSwitchAbsence
 	}
+	if len(s.quarantine.segments) > 0 {
+		// The table may lack tombstones and live records, so it stops the collection as an absent reflector does.
+		return
+	}
 	for _, p := range s.reflectors {
 		// The own history covers the records that are unverified records now, so it must prove nothing until they are decided.
 		if (p.verifiedAt > r.verifiedAt || p.verifiedAt == r.verifiedAt && p.gaps != r.gaps) && p.IsReconciled() && !s.unverifiedRecords.hasOwnRecords {

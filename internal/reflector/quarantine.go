@@ -1,0 +1,26 @@
+package reflector
+
+import (
+	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/internal/replication/replica"
+)
+
+// SetCrashes precedes the first input. It quarantines the tenant segments in which earlier processes have crashed twice.
+func (r *Reflector) SetCrashes(crashes []replica.Input) {
+	r.server.SetCrashes(crashes)
+	for _, segment := range r.server.ListQuarantined() {
+		r.logger.Error("tenant segment quarantined after repeated crashes on its records", "peer", segment.Peer, "vni", segment.VNI)
+	}
+}
+
+// GetCurrentInput returns the record whose application has caused the current panic, if one has.
+func (r *Reflector) GetCurrentInput() (input replica.Input, isApplying bool) {
+	return r.server.GetCurrentInput()
+}
+
+func listQuarantineReasons(server *replica.Server) (reasons api.Reasons) {
+	for _, segment := range server.ListQuarantined() {
+		reasons = append(reasons, api.Reason{Kind: api.ReasonSegmentQuarantined, Peer: segment.Peer, VNI: segment.VNI})
+	}
+	return reasons
+}
