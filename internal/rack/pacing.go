@@ -14,6 +14,8 @@ const (
 	pacingInterval     = 25 * time.Millisecond
 	// One overdue link may have failed. More than one in overdueShare means congestion.
 	overdueShare = 64
+	// With one unit of budget per vmsPerBudgetUnit VMs, a saturated host announces them all in about 35 s.
+	vmsPerBudgetUnit = 40
 )
 
 // pacer is the congestion control of bulk announcing: additive increase, multiplicative decrease.
@@ -35,14 +37,22 @@ func (announcer *announcer) updateStepBudget(now fabric.Instant) int {
 	case announcer.hasBacklog():
 		p.budget = max(minStepBudget, p.budget/2)
 	case announcer.isCongested(now):
-		// One datagram per rack congests no switch. Less would keep a cold start in small batches, whose cost sustains the
-		// congestion (journal/mesh-cost.md).
-		p.budget = max(minStepBudget, min(len(announcer.host.racks)*datagramCost, firstStepBudget), p.budget/2)
+		p.budget = max(announcer.getCongestedBudget(), p.budget/2)
 	default:
 		p.budget = min(maxStepBudget, p.budget+stepBudgetIncrease)
 	}
 	p.updatedAt = now
 	return p.budget
+}
+
+// getCongestedBudget grows with the VMs, so that all processes finish a cold start in about the same time. A constant
+// would keep it in small batches, whose cost sustains the congestion (journal/mesh-cost.md).
+func (announcer *announcer) getCongestedBudget() int {
+	vmCount := 0
+	for index := range announcer.host.racks {
+		vmCount += len(announcer.host.racks[index].vms.entries)
+	}
+	return min(max(minStepBudget, vmCount/vmsPerBudgetUnit), maxStepBudget)
 }
 
 // hasBacklog reports whether changes wait for the fabric. They go before announcements that only repeat.

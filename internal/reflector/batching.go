@@ -19,7 +19,8 @@ const (
 
 // GetInputDelay implements node.InputBatcher.
 func (r *Reflector) GetInputDelay(now fabric.Instant) node.InputDelay {
-	if r.server.GetChangeRate(now) < batchedChangeRate {
+	// In a larger mesh each change wakes more reflectors.
+	if r.server.GetChangeRate(now)*r.getMeshScale() < batchedChangeRate {
 		return node.InputDelay{}
 	}
 	return node.InputDelay{Duration: inputDelay, IsTotal: true}
@@ -29,3 +30,6 @@ func (r *Reflector) GetInputDelay(now fabric.Instant) node.InputDelay {
 func extendPause(pause time.Duration, changeRate int) time.Duration {
 	return pause * time.Duration(min(max(changeRate, batchedChangeRate), maxPauseFactor*batchedChangeRate)-batchedChangeRate) / batchedChangeRate
 }
+
+// getMeshScale returns the size of the mesh in units of pacedReflectorCount, and at least 1.
+func (r *Reflector) getMeshScale() int { return max(1, (len(r.neighbors)+1)/pacedReflectorCount) }

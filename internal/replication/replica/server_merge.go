@@ -13,7 +13,10 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 	// The peers have what a recovering reflector pulls, or pull it too.
 	if isNew && (isBulk && !s.Tracker.HasRecovered() || !s.admitCreation(now, segment, rack, isBulk)) {
 		s.recordUnlogged(now, segment, isBulk)
-		added.isMeshOnly = true
+		if added.isMeshOnly = true; s.isOverloaded(now) {
+			// The mesh carries a burst of the whole fabric, so that needs large batches too.
+			s.log.rate.Add(now, 1)
+		}
 		if added.origin != nil || isBulk {
 			s.recordMeshOmission(segment, &added)
 			return false
