@@ -47,8 +47,8 @@ func (file *crashFile) recordCrash(machine *reflector.Reflector) {
 		return
 	}
 	file.logger.Error("crashed while applying a record", "peer", input.Peer, "vni", input.VNI, "mac", input.MAC)
-	crashes := append(file.crashes[max(0, len(file.crashes)+1-maxCrashCount):], input)
-	data, err := json.Marshal(crashes)
+	file.crashes = append(file.crashes[max(0, len(file.crashes)+1-maxCrashCount):], input)
+	data, err := json.Marshal(file.crashes)
 	if err == nil {
 		err = atomicfile.Write(file.path, bytes.NewReader(data), 0o600)
 	}
