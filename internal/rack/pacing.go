@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 const (
@@ -37,7 +38,7 @@ func (announcer *announcer) updateStepBudget(now fabric.Instant) int {
 	case announcer.hasBacklog():
 		p.budget = max(minStepBudget, p.budget/2)
 	case announcer.isCongested(now):
-		p.budget = max(announcer.getCongestedBudget(), p.budget/2)
+		p.budget = max(announcer.getCongestedBudget(now), p.budget/2)
 	default:
 		p.budget = min(maxStepBudget, p.budget+stepBudgetIncrease)
 	}
@@ -45,9 +46,13 @@ func (announcer *announcer) updateStepBudget(now fabric.Instant) int {
 	return p.budget
 }
 
-// getCongestedBudget grows with the VMs, so that all processes finish a cold start in about the same time. A constant
-// would keep it in small batches, whose cost sustains the congestion (journal/mesh-cost.md).
-func (announcer *announcer) getCongestedBudget() int {
+// getCongestedBudget returns the least budget without a backlog. A saturated host already has only one step per maxBulkPause.
+// Small steps would then keep a cold start in small batches, whose cost sustains the saturation (journal/mesh-cost.md). So
+// they grow with the VMs, and all processes finish at about the same time.
+func (announcer *announcer) getCongestedBudget(now fabric.Instant) int {
+	if !node.IsSaturated(announcer.host.environment.Host, now) {
+		return minStepBudget
+	}
 	vmCount := 0
 	for index := range announcer.host.racks {
 		vmCount += len(announcer.host.racks[index].vms.entries)
