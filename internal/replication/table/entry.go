@@ -75,6 +75,13 @@ func (revisions *revisionTable) set(hash uint64, revision fabric.Timestamp) {
 	}
 }
 
+// replace is set for an entry whose revision has been previous. Most changes touch no map, which costs several cache misses.
+func (revisions *revisionTable) replace(hash uint64, previous, revision fabric.Timestamp) {
+	if revision != previous {
+		revisions.set(hash, revision)
+	}
+}
+
 func (s *Segment) unpack(e *entry, address *fabric.Address) {
 	address.VNI, address.MAC = s.vni, e.getMAC()
 	address.Sequence, address.Revision = e.sequence&^revisedFlag, s.revisions.get(e)

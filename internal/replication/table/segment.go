@@ -115,7 +115,7 @@ func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isAppl
 	packed := packEntry(hash, address)
 	b, index, isFound := s.search(hash)
 	if !isFound {
-		s.revisions.set(hash, address.Revision)
+		s.revisions.replace(hash, 0, address.Revision)
 		s.insert(b, index, packed)
 		return fabric.NoRack, true
 	}
@@ -128,7 +128,7 @@ func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isAppl
 	s.account(b, current, -1)
 	packed.location |= current.location & markFlag
 	*current = packed
-	s.revisions.set(hash, address.Revision)
+	s.revisions.replace(hash, existing.Revision, address.Revision)
 	s.account(b, current, 1)
 	s.limitTracked()
 	return existing.Location(), true

@@ -76,7 +76,10 @@ func (p *pacing) addSample(now fabric.Instant, depth int) {
 // isSampleDue follows a wake-up that was due at deadline. canBatch means that the machine has an input delay.
 func (p *pacing) isSampleDue(now, deadline fabric.Instant, canBatch bool) bool {
 	age := now.Sub(p.sampledAt)
-	if canBatch && age >= contentionSampleInterval && (p.contendedAt == 0 || now.Sub(p.contendedAt) > contentionLifetime/2) {
+	if canBatch && age < contentionSampleInterval {
+		return false
+	}
+	if canBatch && (p.contendedAt == 0 || now.Sub(p.contendedAt) > contentionLifetime/2) {
 		return true
 	}
 	return p.isEnabled && age >= sampleInterval && (p.meanDepth >= unpacedDepth || now.Sub(deadline) >= minSampledLateness)
