@@ -1,6 +1,8 @@
 package learning
 
 import (
+	"time"
+
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
@@ -48,10 +50,23 @@ func (learner *Learner) runAgingTask(now fabric.Instant, t *task) {
 	if t.round > 0 || t.hasExpired {
 		learner.sendIdleQuery(now, t, packet.IdleQuery{Key: t.Key})
 	}
-	learner.schedule(t, now.Add(getProbeTimeout(agingStep+t.missedRoundCount/agingRounds)))
+	learner.schedule(t, now.Add(learner.getAgingDelay(now, t)))
 	if t.missedRoundCount++; !t.hasExpired {
 		learner.sendProbes(now, t)
 	}
+}
+
+// On a saturated host, each task adds agingDelayPerTask to the time between the rounds of an aging one, up to maxAgingDelay.
+const agingDelayPerTask, maxAgingDelay = 50 * time.Millisecond, 10 * time.Second
+
+// getAgingDelay returns the wait for an answer. Each VM that has left, and whose arrival waits for admission, gets an aging task. So
+// their number follows a backlog, and their rate must not.
+func (learner *Learner) getAgingDelay(now fabric.Instant, t *task) time.Duration {
+	delay := getProbeTimeout(agingStep + t.missedRoundCount/agingRounds)
+	if learner.isBacklogged(now) {
+		return max(delay, min(time.Duration(len(learner.tasks))*agingDelayPerTask, maxAgingDelay, learner.Config.AddressTimeout/agingRounds))
+	}
+	return delay
 }
 
 // ReceiveIdleReply withdraws an address whose VM has been silent for the address timeout. The answer must be recent,
