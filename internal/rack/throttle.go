@@ -1,6 +1,8 @@
 package rack
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
@@ -12,9 +14,11 @@ import (
 // to what leaves the run queue short (journal/admission-control.md).
 const (
 	throttleInterval = 100 * time.Millisecond
-	// Per throttleInterval, the rate is multiplied by one of these: while most changes return late to a saturated host,
-	// while that is only saturated, and otherwise.
-	congestedFactor, saturatedFactor, recoveryFactor = 0.8, 0.97, 1.05
+	// The throttle starts when most changes return after targetReturnTime, and then aims for throttledReturnTime. That is
+	// above the longest pause of a feed. The run queue alone is no target, because other work may keep it long.
+	throttledReturnTime = 250 * time.Millisecond
+	// The rate is multiplied by one of these: when most changes return late to a saturated host, when that is only saturated, and otherwise.
+	congestedFactor, saturatedFactor, idleFactor = 0.8, 1.02, 1.15
 	// minThrottleRate is in changes a second. A process with fewer is never throttled.
 	minThrottleRate = 100
 	// throttleBurstTime is the time whose tokens one Advance may spend.
@@ -28,8 +32,8 @@ type throttle struct {
 	nextAt fabric.Instant
 	// limitedAt is when a change last waited for a token.
 	limitedAt fabric.Instant
-	// returnCount and lateCount are those since reviewedAt.
-	reviewedAt             fabric.Instant
+	// returnCount and lateCount are those since reviewedAt, of the changes that were admitted after loweredAt.
+	reviewedAt, loweredAt  fabric.Instant
 	returnCount, lateCount int
 	// turn is the index of the rack that gets the next token.
 	turn int
@@ -37,10 +41,13 @@ type throttle struct {
 
 func (t *throttle) isActive() bool { return t.rate > 0 }
 
-// recordReturn takes the time from the admission of a change to its return.
-func (t *throttle) recordReturn(returnTime time.Duration) {
+// recordReturn follows the return of a change that was admitted returnTime ago.
+func (t *throttle) recordReturn(now fabric.Instant, returnTime time.Duration) {
+	if now.Add(-returnTime) < t.loweredAt {
+		return
+	}
 	t.returnCount++
-	if returnTime > targetReturnTime {
+	if returnTime > targetReturnTime || t.isActive() && returnTime > throttledReturnTime {
 		t.lateCount++
 	}
 }
@@ -50,21 +57,18 @@ func (t *throttle) reviewRate(now fabric.Instant, admittedRate int, host node.Ho
 	if now.Sub(t.reviewedAt) < throttleInterval {
 		return
 	}
-	isLate := 2*t.lateCount > t.returnCount
+	isLate, hasReturns := 2*t.lateCount > t.returnCount, t.returnCount > 0
 	t.reviewedAt, t.returnCount, t.lateCount = now, 0, 0
 	switch {
-	case !t.isActive():
-		if isLate && admittedRate > minThrottleRate && node.IsSaturated(host, now) {
-			t.rate, t.limitedAt = max(minThrottleRate, congestedFactor*float64(admittedRate)), now
-		}
-	case now.Sub(t.limitedAt) > congestionLifetime:
+	case isLate && (t.isActive() || admittedRate > minThrottleRate) && node.IsSaturated(host, now):
+		t.rate = max(minThrottleRate, congestedFactor*min(float64(admittedRate), cmp.Or(t.rate, math.Inf(1))))
+		t.loweredAt, t.limitedAt = now, now
+	case !t.isActive() || now.Sub(t.limitedAt) > congestionLifetime:
 		t.rate = 0
 	case !node.IsSaturated(host, now):
-		t.rate *= recoveryFactor
-	case isLate:
-		t.rate = max(minThrottleRate, congestedFactor*t.rate)
-	default:
-		t.rate = max(minThrottleRate, saturatedFactor*t.rate)
+		t.rate *= idleFactor
+	case hasReturns:
+		t.rate *= saturatedFactor
 	}
 }
 

@@ -206,3 +206,48 @@ func TestRejectedAnnouncementNeedsNoSlot(t *testing.T) {
 		t.Errorf("the correction of %v waits behind the backlog", rejected.MAC)
 	}
 }
+
+// variableHost has a run queue of depth threads per core.
+type variableHost struct{ depth int }
+
+func (host *variableHost) GetRunQueueDepth(fabric.Instant) int { return host.depth }
+func (*variableHost) HasUnreadInput() bool                     { return false }
+
+func TestThrottleFindsTheRateAtWhichChangesReturnInTime(t *testing.T) {
+	const capacity, demand = 400, 2000
+	var limiter throttle
+	host, now, rate := &variableHost{}, fabric.Instant(time.Minute), float64(demand)
+	// Above capacity the host is saturated, and its changes return late.
+	runInterval := func(hasBacklog bool) {
+		now, host.depth = now.Add(throttleInterval), int(4*rate/capacity)
+		if limiter.recordReturn(now, time.Duration(rate/capacity*float64(throttledReturnTime))); hasBacklog {
+			limiter.limitedAt = now
+		}
+		if limiter.reviewRate(now, int(rate), host); limiter.isActive() {
+			rate = limiter.rate
+		}
+	}
+	for index := range 100 {
+		if runInterval(true); index >= 60 && (rate < 0.75*capacity || rate > 1.2*capacity) {
+			t.Fatalf("after %d intervals the rate is %.0f, expected about %d", index, rate, capacity)
+		}
+	}
+	limiter.rate = minThrottleRate
+	for range congestionLifetime/throttleInterval + 1 {
+		rate = minThrottleRate
+		runInterval(false)
+	}
+	if limiter.isActive() {
+		t.Errorf("the rate is limited to %.0f after the end of the backlog", limiter.rate)
+	}
+}
+
+func TestLateReturnsAloneThrottleNothing(t *testing.T) {
+	for name, test := range map[string]struct{ depth, rate int }{"idle host": {0, 2000}, "few changes": {20, minThrottleRate}} {
+		var limiter throttle
+		limiter.recordReturn(fabric.Instant(time.Minute), time.Second)
+		if limiter.reviewRate(fabric.Instant(time.Minute), test.rate, &variableHost{test.depth}); limiter.isActive() {
+			t.Errorf("%s: the rate is limited to %.0f", name, limiter.rate)
+		}
+	}
+}

@@ -31,7 +31,7 @@ type linkCounter struct {
 
 func (c linkCounter) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
 	var decoded packet.Packet
-	if channel == node.DataChannel && packet.Decode(payload, &decoded) == nil {
+	if packet.Decode(payload, &decoded) == nil {
 		if _, isARP := packet.DecodeARP(decoded.Frame); isARP || decoded.Kind == packet.KindIdleQuery {
 			c.total.linkMessageCount++
 		}
