@@ -12,7 +12,7 @@ Found by the simulator, and K56 on real processes. Two fixers (models) examined 
 | K54, a pause over 500 ms at long round trips | `failover-at-long-round-trip` | Paths that fail together are now [tested together](sparse-broadcasts-in-partial-partition.md). A search still takes two to three round trips: 520 ms in the scenario, which 0e3c786 fails as often. Sending on two paths meanwhile would duplicate frames |
 | K55, a sparse flow of broadcasts under random loss | `sparse-broadcasts-under-random-loss` | The partition case [is fixed](sparse-broadcasts-in-partial-partition.md). A retransmission would need every egress to remember what it has delivered, or it could duplicate. Not built |
 | K56, gaps of 576 ms and 520 ms on real processes | none | Not reproduced. The longest outage of seed 95005 with 50 switches is 171 ms in the simulator and 219 ms on real processes, against 165 and 166 ms at 0e3c786 (one run each, on 8 cores). That seed now has 494 late moves on real processes, and none at 0e3c786: every reflector loses its disk, and joins wait 15 s for an absent one. `joins-wait-for-dead-reflector` shows that wait |
-| K58, a burst of new addresses | `burst-of-new-addresses` | Offers during the burst would repeat the reconciliation that [made the cold start collapse](../tenant-bursts.md), which only a full-size run can judge. Not built |
+| K58, a burst of new addresses | `creations-beyond-the-burst-rate` | Offers during the burst would repeat the reconciliation that [made the cold start collapse](../tenant-bursts.md), which only a full-size run can judge. Not built |
 | K59, slow and lossy sessions | `move-over-slow-lossy-sessions`, 4 of 30 timing streams | A retransmission at that round trip takes a large part of the deadline. The 2 s timeout of a stalled transfer has no scenario, and [a shorter one](../stalled-streams.md) needs a run under overload. Not built |
 | K60, stays shorter than the link's round trip | `stays-shorter-than-link-round-trip` | Only an answered probe shows that an unmanaged VM is present. Advertising without one would let an older location win. Not built |
 

@@ -1,4 +1,4 @@
-# New addresses arrive faster than a reflector logs them, and reach remote switches only after the burst (K58). The rate is scaled from 5,000 to 50 per second.
+# Two tenants create addresses at six times the rate that a reflector logs for the whole fabric. The rate is scaled from 5,000 to 50 per second.
 seed: 1
 topology: {sites: 2, reflectors_per_site: 1, switches: 6, racks: 6, links_per_rack: [2, 2], segments: 2, vms: 60, import: all}
 load: {duration: 5s, churn_per_second: 300}
