@@ -158,6 +158,8 @@ type traffic struct {
 	isUniform bool
 	// isEgress makes them tunneled frames for the switch's rack.
 	isEgress bool
+	// isRouted sends each frame from another subnet of its destination's network. The switch needs addBenchmarkNetworks.
+	isRouted bool
 }
 
 func listTraffic() []traffic {
@@ -195,6 +197,9 @@ func (load traffic) generateDatagrams() (datagrams [][]byte) {
 			p.Ingress = listBenchmarkMembers(p.SourceRack)[0]
 			p.Sender = p.Ingress
 		}
+		if load.isRouted {
+			routeBenchmarkFrame(index, &udp, &p)
+		}
 		p.Frame = packet.AppendUDP(nil, &udp)
 		datagrams = append(datagrams, packet.Append(nil, &p))
 	}
@@ -226,6 +231,9 @@ func measureForwarding(b *testing.B, load traffic, isSwitch bool) {
 	if isSwitch {
 		edge := newBenchmarkSwitch(device, local, peer)
 		machine, device.Prefetcher = edge, edge
+		if load.isRouted {
+			addBenchmarkNetworks(b, edge)
+		}
 	}
 	ctx, stop := context.WithTimeout(b.Context(), time.Minute)
 	defer stop()

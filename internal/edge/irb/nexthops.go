@@ -128,7 +128,7 @@ func (r *Router) findHost(now fabric.Instant, network vrf.NetworkID, record *vrf
 	if hop.tenant == nil {
 		return nextHop{}
 	}
-	if !r.isIPResolved(now, hop.tenant, hop.ip) {
+	if !r.Tenants.LookUpIP(now, hop.tenant, hop.ip) {
 		return hop
 	}
 	if binding, location := hop.tenant.ResolveIP(hop.ip); location != fabric.NoRack {
@@ -159,14 +159,6 @@ func (r *Router) importSegment(now fabric.Instant, vni fabric.VNI) *tenants.Segm
 	return r.Tenants.Join(now, vni)
 }
 
-func (r *Router) isIPResolved(now fabric.Instant, tenant *tenants.Segment, ip fabric.IP) bool {
-	return r.Tenants.LookUpIP(now, tenant, ip)
-}
-
-func (r *Router) isMACResolved(now fabric.Instant, tenant *tenants.Segment, mac fabric.MAC) bool {
-	return r.Tenants.LookUpAddress(now, tenant, mac)
-}
-
 // getCandidate returns the next hop of a declaration or an external route, which may be hopNone.
 func (r *Router) getCandidate(now fabric.Instant, q *request, record *vrf.Record, flowHash uint64) (hop nextHop) {
 	switch value := record.Value.(type) {
@@ -193,7 +185,7 @@ func (r *Router) findDeclaredVM(now fabric.Instant, q *request, vm fabric.Key, r
 	if hop.tenant == nil {
 		return nextHop{}
 	}
-	if !r.isMACResolved(now, hop.tenant, vm.MAC) {
+	if !r.Tenants.LookUpAddress(now, hop.tenant, vm.MAC) {
 		return hop
 	}
 	if location, _ := hop.tenant.GetLocation(vm.MAC); location != rack {

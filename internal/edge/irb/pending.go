@@ -115,7 +115,7 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 	queue, tenant, hasIP := &r.pending, r.Tenants.Join(now, current.key.VNI), current.key.IP != fabric.IP{}
 	isResolved, isFound := tenant.IsComplete() || tenant.IsPartial(), false
 	if hasIP {
-		isResolved = r.isIPResolved(now, tenant, current.key.IP)
+		isResolved = r.Tenants.LookUpIP(now, tenant, current.key.IP)
 	}
 	hasChanged, isExpired := isResolved != current.isResolved || tenant.GetRootDigest() != current.digest, now >= current.expiresAt
 	current.isResolved, current.digest = isResolved, tenant.GetRootDigest()

@@ -1,0 +1,83 @@
+package vrfsync
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/vrf"
+)
+
+const testWindow, testBudget = 2, 10
+
+// endpoint is one end of a session. Its backlog counts messages.
+type endpoint struct {
+	Peer
+	table  vrf.Table
+	output []wire.Message
+}
+
+func (e *endpoint) Send(message wire.Message) { e.output = append(e.output, message) }
+func (e *endpoint) GetBacklog() int           { return len(e.output) }
+
+func (e *endpoint) addNetwork(id int) *vrf.Record {
+	record := &vrf.Record{Key: vrf.GetNetworkKey(vrf.NetworkID(id)), Sequence: 1, Value: &vrf.Network{Name: fmt.Sprint("n", id), VNI: 1}}
+	e.table.Merge(record)
+	return record
+}
+
+// deliverOutput returns the number of records that receiver got.
+func (e *endpoint) deliverOutput(receiver *endpoint) (recordCount int) {
+	e.SendBuckets(&e.table, e, testWindow, testBudget)
+	for ; len(e.output) > 0; e.output = e.output[1:] {
+		switch message := e.output[0].(type) {
+		case *wire.NetworkDigests:
+			receiver.ReceiveDigests(&receiver.table, receiver, message)
+		case *wire.NetworkRecords:
+			receiver.NoteRecords(message)
+			for _, record := range message.Records {
+				receiver.table.Merge(record)
+				recordCount++
+			}
+		}
+	}
+	return recordCount
+}
+
+func synchronizeTables(t *testing.T, left, right *endpoint) (recordCount int) {
+	t.Helper()
+	for left.HasUnsent() || right.HasUnsent() || len(left.output)+len(right.output) > 0 {
+		recordCount += left.deliverOutput(right) + right.deliverOutput(left)
+	}
+	if !slices.Equal(left.table.GetDigests(), right.table.GetDigests()) || left.IsAnswerAwaited() || right.IsAnswerAwaited() {
+		t.Errorf("the tables have %+v and %+v, expected equal digests and no awaited answer", left.table.GetStatus(), right.table.GetStatus())
+	}
+	return recordCount
+}
+
+func TestSessionTransfersOnlyDifferingBuckets(t *testing.T) {
+	for _, test := range []struct{ leftCount, rightCount, maxRecordCount int }{{0, 0, 0}, {500, 0, 500}, {0, 500, 500}, {500, 500, 0}, {500, 501, 12}} {
+		var left, right endpoint
+		for e, count := range map[*endpoint]int{&left: test.leftCount, &right: test.rightCount} {
+			for index := range count {
+				e.addNetwork(1 + index)
+			}
+			e.Open(&e.table, e)
+		}
+		if recordCount := synchronizeTables(t, &left, &right); recordCount > test.maxRecordCount {
+			t.Errorf("%+v: %d records were sent", test, recordCount)
+		}
+	}
+}
+
+func TestSlowPeerGetsEveryChangeWithoutQueue(t *testing.T) {
+	var sender, receiver endpoint
+	for index := range 500 {
+		sender.SendChanges(&sender, &wire.NetworkRecords{Records: []*vrf.Record{sender.addNetwork(1 + index)}}, testWindow)
+	}
+	if sender.GetBacklog() != testWindow {
+		t.Errorf("the backlog is %d, expected %d", sender.GetBacklog(), testWindow)
+	}
+	synchronizeTables(t, &sender, &receiver)
+}
