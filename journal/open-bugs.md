@@ -41,6 +41,15 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Wide faults, a join after a site's heal, and high move rates | | needs the full-size fabric |
 | A saturated host, and `import: all` | | needs the full-size fabric, or a whole machine |
 
+## Routing
+
+| known issue | tests | without a test, and why |
+|---|---|---|
+| A VM is routed in its former network | | [nothing in that rack can know](routing-isolation.md); only read |
+| A cut-off switch routes nothing for an unknown sender | `cut-off-switch-lacks-routed-sender` | |
+| A deletion or a creation in a partition has no effect | | [a design limit](bugs/later-subnet-change-loses-to-earlier-one.md); only read |
+| The networks are lost with every copy | | no node has them. The simulator restores them, as an operator would |
+
 ## Third-party switches
 
 | known issue | tests | without a test, and why |

@@ -10,7 +10,8 @@ import (
 )
 
 // Each method of this file checks an operator's change against the table, and returns the record that expresses it.
-// That is the table's own record, or nil, if the change has been made before.
+// A change of a subnet always has a new version, because the table may lack an earlier change that this one must supersede.
+// A repeated change of a network has the table's own record, or nil, so that no call revives a deleted network.
 
 // The errors of a change, besides those of Value.Validate.
 var (
@@ -82,8 +83,6 @@ func (table *Table) PlanSubnet(at fabric.Timestamp, name string, vni fabric.VNI,
 	switch current, overlap := table.GetValue(key), table.findOverlap(key, subnet); {
 	case overlap != nil:
 		return nil, fmt.Errorf("%w: the gateways %v overlap %v of subnet %d", ErrConflict, subnet.Gateways, overlap.ListPrefixes(), overlap.Index)
-	case IsEqual(current, subnet):
-		return table.Get(key), nil
 	case current == nil && len(table.ListSubnets(id)) >= MaxSubnets:
 		return nil, fmt.Errorf("%w: network %s has the limit of %d subnets", ErrConflict, name, MaxSubnets)
 	}
@@ -99,10 +98,7 @@ func (table *Table) PlanSubnetRemoval(at fabric.Timestamp, name string, vni fabr
 	if err != nil {
 		return nil, err
 	}
-	if key := GetSubnetKey(id, vni); table.GetValue(key) != nil {
-		return table.MakeSuccessor(at, key, nil), nil
-	}
-	return table.Get(GetSubnetKey(id, vni)), nil
+	return table.MakeSuccessor(at, GetSubnetKey(id, vni), nil), nil
 }
 
 // PlanNetworkDeletion deletes the network name. Its subnets then claim and route nothing.

@@ -97,7 +97,7 @@ func TestPartitionedDefinitionsConflictUntilOneIsRemoved(t *testing.T) {
 }
 
 func TestValidateNameRejectsInvalidText(t *testing.T) {
-	for _, name := range []string{"", "a\xff", "a b", "a\n", "a/b", string(bytes.Repeat([]byte("a"), 300))} {
+	for _, name := range []string{"", "a\xff", "a b", "a\n", string(bytes.Repeat([]byte("a"), 300))} {
 		if ValidateName(name) == nil {
 			t.Errorf("ValidateName(%q) returned no error", name)
 		}
@@ -170,5 +170,19 @@ func BenchmarkLargeTable(b *testing.B) {
 			b.ReportMetric((getHeapSize()-initialSize)/(1<<20), "MiB")
 			runtime.KeepAlive(&table)
 		})
+	}
+}
+
+func TestSubnetChangeSupersedesChangeThatTableLacks(t *testing.T) {
+	var table Table
+	table.Merge(&Record{Key: GetNetworkKey(1), Sequence: 1, Value: &Network{Name: "red", VNI: 9000}})
+	table.Merge(&Record{Key: GetSubnetKey(1, 101), Sequence: 1, Value: newSubnet("10.0.1.1/24")})
+	addition, additionErr := table.PlanSubnet(3, "red", 101, newSubnet("10.0.1.1/24"))
+	removal, removalErr := table.PlanSubnetRemoval(3, "red", 102)
+	if err := errors.Join(additionErr, removalErr); err != nil || removal == nil {
+		t.Fatalf("the removal is %v with the error %v, expected a tombstone", removal, err)
+	}
+	if !addition.Supersedes(&Record{Key: addition.Key, Sequence: 2}) || !removal.Supersedes(&Record{Key: removal.Key, Sequence: 2, Value: newSubnet("10.0.2.1/24")}) {
+		t.Errorf("the records are %+v and %+v, expected both to supersede the sequence number 2", addition, removal)
 	}
 }

@@ -1,0 +1,13 @@
+# A successful change of a subnet loses to an earlier one
+
+Found by an independent tester (a model). `test/bugs/recovery/later_subnet_change_loses_to_earlier_one.py` shows it.
+
+- **Promise:** a confirmed change of a network is durable.
+- **Trigger:** in a partition, `add-subnet` on one side, and later `remove-subnet` on the other, whose table lacks the subnet. Or the reverse.
+- **Got:** both calls succeed, and the earlier one holds after the heal.
+- **Cause:** a call that matched its reflector's table wrote no record.
+
+**Fixed.** Each call for a subnet writes a new version or a tombstone.
+
+Networks keep the old rule. A deletion by a name that the table lacks has no ID to write a tombstone for. A creation that rewrote the record would revive
+a deleted network with all its subnets, whose VNIs may have new tenants.
