@@ -225,6 +225,9 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 // PrefetchDatagrams implements node.DatagramPrefetcher.
 func (s *Switch) PrefetchDatagrams(now fabric.Instant, channel node.Channel, payloads [][]byte) {
 	s.forwarder.PrefetchDatagrams(now, channel, payloads)
+	if channel == node.DataChannel {
+		s.router.PrefetchFlows(payloads)
+	}
 }
 
 // HandleConnect implements node.Machine.

@@ -4,6 +4,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -51,7 +52,7 @@ func (f *Forwarder) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 	lookups := make([]frameLookup, 0, table.PrefetchBatchSize)
 	for _, payload := range payloads[:min(len(payloads), cap(lookups))] {
 		vni, sender, frame := packet.PeekFrame(payload)
-		if frame == nil || packet.GetDestination(frame).IsMulticast() {
+		if frame == nil || packet.GetDestination(frame).IsMulticast() || packet.GetDestination(frame) == vrf.GatewayMAC {
 			continue
 		}
 		lookups = lookups[:len(lookups)+1]

@@ -5,6 +5,7 @@ import (
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // Destination is the location of a MAC, for a caller with a cache of its own. It is valid while the tenant segment is unchanged.
@@ -15,6 +16,14 @@ type Destination struct {
 
 // GetRack returns the rack of the MAC.
 func (destination *Destination) GetRack() *paths.Rack { return destination.route.rack }
+
+// Prefetch starts to load what ForwardTo reads.
+func (destination *Destination) Prefetch() {
+	table.PrefetchHead(destination.route.rack)
+	if nextHop := destination.route.nextHop; nextHop != nil {
+		table.Prefetch(nextHop)
+	}
+}
 
 // FindDestination looks up mac as RouteUnicast does.
 func (f *Forwarder) FindDestination(tenant *tenants.Segment, mac fabric.MAC) (destination Destination, isKnown bool) {

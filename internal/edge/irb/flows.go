@@ -6,8 +6,10 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/forwarding"
 	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // Like that of the forwarder, this cache holds results of lookups, and each use compares an entry with the versions of its sources.
@@ -57,9 +59,13 @@ type flowCache struct {
 	windowStart    fabric.Instant
 }
 
+func (cache *flowCache) getSet(key *flowKey) int {
+	return int(key.computeHash()) & (len(cache.flows) - 2)
+}
+
 // findSlot returns the slot that has key, or else the first of its set.
 func (cache *flowCache) findSlot(key *flowKey) (index int, isFound bool) {
-	index = int(key.computeHash()) & (len(cache.flows) - 2)
+	index = cache.getSet(key)
 	if cache.flows[index].key.isEqual(key) {
 		return index, true
 	}
@@ -73,6 +79,30 @@ func (key *flowKey) isEqual(other *flowKey) bool {
 	left, right := &key.addresses.Words, &other.addresses.Words
 	return (left[0]^right[0])|(left[1]^right[1])|(left[2]^right[2])|(left[3]^right[3])|uint64(key.source^other.source)|uint64(key.vni^other.vni) == 0 &&
 		key.addresses.IsIPv6 == other.addresses.IsIPv6
+}
+
+// PrefetchFlows overlaps the cache misses of RouteCached for the first table.PrefetchBatchSize payloads.
+func (r *Router) PrefetchFlows(payloads [][]byte) {
+	if len(r.flows.flows) < largeFlowCacheSize {
+		return
+	}
+	keys := make([]flowKey, 0, table.PrefetchBatchSize)
+	for _, payload := range payloads[:min(len(payloads), cap(keys))] {
+		if vni, _, frame := packet.PeekFrame(payload); frame != nil && packet.GetDestination(frame) == vrf.GatewayMAC {
+			keys = append(keys, flowKey{vni: vni, source: packet.GetSource(frame)})
+			key := &keys[len(keys)-1]
+			key.addresses.Read(frame)
+			table.Prefetch((*[2]flow)(r.flows.flows[r.flows.getSet(key):]))
+		}
+	}
+	for position := range keys {
+		if index, isFound := r.flows.findSlot(&keys[position]); isFound {
+			cached := &r.flows.flows[index]
+			cached.sourceTenant.PrefetchDigest()
+			table.Prefetch(&cached.tenant.Segment)
+			cached.destination.Prefetch()
+		}
+	}
 }
 
 // RouteCached routes p, a frame from the rack p.SourceRack to the gateway's MAC, if its flow is cached. The table then has its source in that rack.
