@@ -149,7 +149,10 @@ func TestInvalidOffloadHeaderGivesNoFrame(t *testing.T) {
 // FuzzOffload requires that coalescing and splitting restore the frames of any input.
 func FuzzOffload(f *testing.F) {
 	for variant := range 4 {
-		data, _ := coalesceSegments(f, makeLargeSegment(variant&1 != 0, variant&2 != 0).listSegments())
+		// A short seed keeps the fuzzer's minimization fast.
+		segment := makeLargeSegment(variant&1 != 0, variant&2 != 0)
+		segment.payload = segment.payload[:30]
+		data := slices.Concat(binary.NativeEndian.AppendUint16([]byte{0, []byte{offloadTCPv4, offloadTCPv6}[variant&1], 0, 0}, minSegmentSize), make([]byte, 4), segment.encode(f))
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -100,6 +100,8 @@ type Environment struct {
 	Host Host
 	// Authenticator is nil without TLS.
 	Authenticator Authenticator
+	// ReportPossibleRestart, unless nil, tells the sealing that the process at peer may lack its keys.
+	ReportPossibleRestart func(peer fabric.Endpoint)
 }
 
 // Host tells a machine about the computer that it shares with other nodes.

@@ -61,6 +61,10 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 	if record.Sequence >= r.endpointSequence {
 		r.Endpoint, r.endpointSequence = record.Endpoint, record.Sequence
 	}
+	if record.State != fabric.LinkDown && s.ReportPossibleRestart != nil {
+		// Each process of a switch announces its links anew.
+		s.ReportPossibleRestart(r.Endpoint)
+	}
 	m.hasLossyLink = false
 	s.forgetAnswer(rack, r)
 	s.updateNextHops(now, rack)

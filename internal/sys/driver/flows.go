@@ -13,14 +13,16 @@ import (
 const (
 	// minSortedCount keeps the batches of a node without much traffic away from the tables.
 	minSortedCount = 8
-	flowTableSize  = 1024
+	// Each collision of two flows in a batch may cost a message.
+	flowTableSize, sizeTableSize = 16384, 2048
 )
 
 // flowIndex holds run numbers by hash. They count from the first batch, so the tables are never cleared. A collision
 // only prevents a reordering.
 type flowIndex struct {
 	// runsBySize has the latest run of a destination and size, and runsByFlow the highest with a datagram of a flow.
-	runsBySize, runsByFlow [flowTableSize]uint64
+	runsBySize [sizeTableSize]uint64
+	runsByFlow [flowTableSize]uint64
 }
 
 // selectRun returns the index of the run that a datagram may join, or len(batch.runs). latestIndex is the latest run
@@ -35,7 +37,7 @@ func (batch *sendBatch) selectRun(channel node.Channel, to fabric.Endpoint, size
 	if batch.flows == nil {
 		batch.flows = &flowIndex{}
 	}
-	bySize := &batch.flows.runsBySize[packet.Mix(uint64(to.IP)<<32|uint64(to.Port)<<16|uint64(size))%flowTableSize]
+	bySize := &batch.flows.runsBySize[packet.Mix(uint64(to.IP)<<32|uint64(to.Port)<<16|uint64(size))%sizeTableSize]
 	byFlow, index := &batch.flows.runsByFlow[flow%flowTableSize], len(batch.runs)
 	if *bySize >= max(*byFlow, batch.firstSortedRun, batch.firstRun) {
 		if candidate := int(*bySize - batch.firstRun); candidate < index && batch.runs[candidate].size == size && batch.runs[candidate].canAppend(channel, to, size) {

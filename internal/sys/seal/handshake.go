@@ -75,7 +75,7 @@ func (layer *Layer) sendHandshake(to fabric.Endpoint, message []byte) {
 // sendHello starts or repeats a handshake, at a limited rate. It offers each of ids, the last first.
 func (layer *Layer) sendHello(now fabric.Instant, target *peer, ids []config.SecretID) {
 	interval := urgentHelloInterval
-	if layer.settings.Mode == config.SealingAccept || target.getSendingSession() != nil {
+	if layer.settings.Mode == config.SealingAccept || target.getSendingSession() != nil && !target.mayHaveRestarted {
 		interval = optionalHelloInterval
 	}
 	if target.pending == nil {

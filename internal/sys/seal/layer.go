@@ -111,6 +111,9 @@ func (layer *Layer) Send(channel node.Channel, to fabric.Endpoint, payload []byt
 		target = layer.addPeer(to)
 	}
 	current := target.getSendingSession()
+	if target.mayHaveRestarted && layer.getNow().Sub(target.heardAt) > maxActiveSilence {
+		current = nil
+	}
 	if current == nil || current.Counters[channel] >= renewalCounter {
 		layer.sendHello(layer.getNow(), target, layer.secretIDs)
 	}
@@ -207,6 +210,8 @@ func (layer *Layer) openDatagram(now fabric.Instant, channel node.Channel, from 
 	}
 	if sender.heardAt, sender.IsSealing = now, true; !current.IsConfirmed {
 		layer.confirmSession(now, sender, index)
+	} else if sender.mayHaveRestarted {
+		layer.releaseHeld(now, sender)
 	}
 	return packet.Expand(opened)
 }

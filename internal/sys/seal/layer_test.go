@@ -201,6 +201,24 @@ func TestRestartedReceiverIsReachedWithoutSendingFirst(t *testing.T) {
 	second.expectReceived(t, "b")
 }
 
+func TestReportedRestartOfIdlePeerLosesNothing(t *testing.T) {
+	network, first, second := startPair(required)
+	first.sendText(second, "a")
+	second.sendText(first, "a")
+	second.expectReceived(t, "a")
+	first.layer.ReportPossibleRestart(second.endpoint)
+	first.sendText(second, "active")
+	if network.deliverHop(); len(second.received) != 1 {
+		t.Error("a datagram for an active peer has waited")
+	}
+	second = network.startHost(2, required)
+	network.advanceTime(time.Second)
+	first.sendText(second, "b")
+	network.inFlight = nil
+	network.advanceTime(sweepInterval)
+	second.expectReceived(t, "b")
+}
+
 func TestImportedStateKeepsSessionsAndWindows(t *testing.T) {
 	network, first, second := startPair(required)
 	first.sendText(second, "a")

@@ -21,7 +21,9 @@ const (
 	// A datagram waits for its handshake for at most maxHoldTime. One peer may hold as many bytes as are free of maxHeldBytes.
 	maxHoldTime, maxHeldBytes = 500 * time.Millisecond, 8 << 20
 	heldOverhead              = 64
-	sweepInterval             = 250 * time.Millisecond
+	// A peer that has been heard within maxActiveSilence carries flows, which must not wait for a handshake.
+	maxActiveSilence = 200 * time.Millisecond
+	sweepInterval    = 250 * time.Millisecond
 )
 
 // The exported fields of session and peer are those of ExportState.
@@ -55,6 +57,8 @@ type peer struct {
 
 	// heardAt is when the peer last proved that it has a session.
 	heardAt fabric.Instant
+	// mayHaveRestarted means that it has not since ReportPossibleRestart.
+	mayHaveRestarted bool
 	// pending is nil unless a hello is unanswered or a datagram is held.
 	pending *pendingHandshake
 }
@@ -105,7 +109,20 @@ func (layer *Layer) Configure(settings Settings) {
 func (layer *Layer) confirmSession(now fabric.Instant, target *peer, index uint8) {
 	layer.status.Handshakes++
 	target.Sessions[index].IsConfirmed, target.SendingIndex, target.LatestIndexes[index/2], target.heardAt = true, index, index, now
-	if target.pending != nil {
+	layer.releaseHeld(now, target)
+}
+
+// ReportPossibleRestart makes the next datagram for an idle peer wait for a handshake. A restarted process does not
+// know which peers had a session with it, and could not open that datagram.
+func (layer *Layer) ReportPossibleRestart(endpoint fabric.Endpoint) {
+	if target := layer.peers[endpoint]; target != nil {
+		target.mayHaveRestarted = true
+	}
+}
+
+// releaseHeld follows a proof that target has its sessions.
+func (layer *Layer) releaseHeld(now fabric.Instant, target *peer) {
+	if target.mayHaveRestarted = false; target.pending != nil && target.getSendingSession() != nil {
 		layer.expireHeld(now, target.pending)
 		for _, held := range target.pending.held {
 			layer.sendSealed(held.channel, target, held.payload)
@@ -136,12 +153,16 @@ func (layer *Layer) expireHeld(now fabric.Instant, pending *pendingHandshake) {
 	}
 }
 
-// sweepPeers ends the handshakes that nothing needs any more. During a change of the secret it renews every older
+// sweepPeers repeats the handshakes that datagrams wait for, and ends those that nothing needs.
+// During a change of the secret it renews every older
 // session, because an idle one would lose its next datagram once the peer has dropped that secret.
 func (layer *Layer) sweepPeers(now fabric.Instant) {
 	layer.sweepAt = now.Add(sweepInterval)
 	for endpoint, target := range layer.handshaking {
-		if layer.expireHeld(now, target.pending); len(target.pending.held) > 0 || now.Sub(target.pending.sentAt) < handshakeTimeout {
+		if layer.expireHeld(now, target.pending); len(target.pending.held) > 0 {
+			layer.sendHello(now, target, layer.secretIDs)
+		}
+		if now.Sub(target.pending.sentAt) < handshakeTimeout {
 			continue
 		}
 		delete(layer.handshaking, endpoint)
