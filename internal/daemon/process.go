@@ -74,7 +74,7 @@ func (runner Runner) openProcess(settings config.Process, role api.Role, router 
 		environment: node.Environment{Observer: node.NopObserver{}, Logger: logger, Seed: rand.Uint64()},
 	}
 	opened.sealing.Layer = seal.New(settings.Listen, sockets, driver.Now)
-	opened.environment.Network, opened.environment.ReportPossibleRestart = opened.sealing.Layer, opened.sealing.ReportPossibleRestart
+	opened.environment.Network, opened.environment.Sealing = opened.sealing.Layer, opened.sealing.Layer
 	if settings.Lab != nil {
 		self := Node{Settings: settings, Role: role, RouterID: routerID, StartedAt: opened.startedAt, Admin: opened.admin, process: opened}
 		if opened.lab, err = runner.JoinLab(self, &opened.environment); err != nil {

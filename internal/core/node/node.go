@@ -100,8 +100,16 @@ type Environment struct {
 	Host Host
 	// Authenticator is nil without TLS.
 	Authenticator Authenticator
-	// ReportPossibleRestart, unless nil, tells the sealing that the process at peer may lack its keys.
-	ReportPossibleRestart func(peer fabric.Endpoint)
+	// Sealing is nil in the simulator.
+	Sealing Sealing
+}
+
+// Sealing is what a machine knows of the handshakes below its Network.
+type Sealing interface {
+	// ReportPossibleRestart tells that the process at peer may lack its keys.
+	ReportPossibleRestart(peer fabric.Endpoint)
+	// GetHandshakeTime returns when the last handshake with peer ended, or zero. An earlier datagram may have waited until then.
+	GetHandshakeTime(peer fabric.Endpoint) fabric.Instant
 }
 
 // Host tells a machine about the computer that it shares with other nodes.

@@ -26,8 +26,8 @@ type Device struct {
 	Observer   node.Observer
 	Logger     *slog.Logger
 	Random     *rand.Rand
-	// ReportPossibleRestart is that of node.Environment.
-	ReportPossibleRestart func(peer fabric.Endpoint)
+	// Sealing may be nil.
+	Sealing node.Sealing
 	// Phase is a constant in [0, 1), which spreads the periodic work of different switches.
 	Phase float64
 	Clock clock.Clock
@@ -90,8 +90,7 @@ func Make(settings config.Switch, environment node.Environment) Device {
 		Phase:      random.Float64(),
 		Clock:      clock.New(environment.Now, environment.WallClock),
 		Stall:      bfd.StallDetector{Host: environment.Host},
-
-		ReportPossibleRestart: environment.ReportPossibleRestart,
+		Sealing:    environment.Sealing,
 	}
 }
 

@@ -61,9 +61,9 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 	if record.Sequence >= r.endpointSequence {
 		r.Endpoint, r.endpointSequence = record.Endpoint, record.Sequence
 	}
-	if record.State != fabric.LinkDown && s.ReportPossibleRestart != nil {
+	if record.State != fabric.LinkDown && s.Sealing != nil {
 		// Each process of a switch announces its links anew.
-		s.ReportPossibleRestart(r.Endpoint)
+		s.Sealing.ReportPossibleRestart(r.Endpoint)
 	}
 	m.hasLossyLink = false
 	s.forgetAnswer(rack, r)

@@ -90,6 +90,14 @@ func (s *Selector) getRoundTrip(r *Remote) time.Duration {
 	return r.tunnel.GetRoundTrip(s.DefaultRoundTrip)
 }
 
+// getDepartureTime returns when a request of sentAt has left for r, which is later if it has waited for a handshake.
+func (s *Selector) getDepartureTime(r *Remote, sentAt fabric.Instant) fabric.Instant {
+	if s.Sealing == nil {
+		return sentAt
+	}
+	return max(sentAt, s.Sealing.GetHandshakeTime(r.Endpoint))
+}
+
 // RetestTunnels tests the failed tunnels to the members of rack, and with includesUnreachable, those
 // to members that no reflector hears. Either could become a next hop.
 func (s *Selector) RetestTunnels(now fabric.Instant, rack *Rack, p *packet.Packet, includesUnreachable bool, interval time.Duration) {
@@ -129,7 +137,8 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 	// A reply counts at least until a tunnel to the most distant site would fail.
 	maxRoundTrip := max(tuning.MaxRoundTrip, s.DefaultRoundTrip+bfd.DetectMultiplier*config.DefaultBFDInterval)
 	// An idle switch reads the liveness channel only once per BFD interval, at either end.
-	if now.Sub(sentAt) > maxRoundTrip+2*max(0, s.Config.BFDInterval-config.DefaultBFDInterval) {
+	maxRoundTrip += 2 * max(0, s.Config.BFDInterval-config.DefaultBFDInterval)
+	if now.Sub(sentAt) > maxRoundTrip && now.Sub(s.getDepartureTime(r, sentAt)) > maxRoundTrip {
 		// A pause of either end has delayed the reply.
 		return
 	}
@@ -188,11 +197,16 @@ func (s *Selector) watchTunnel(now fabric.Instant, gracePeriod bfd.GracePeriod, 
 		return fabric.Never
 	}
 	roundTrip := s.getRoundTrip(r)
-	overdueAt := t.GetUnansweredTime().Add(min(roundTrip, s.DefaultRoundTrip+toleratedDelayIntervals*interval) + interval + gracePeriod.Slack)
-	if t.GetHealth(now, s.DefaultRoundTrip); now < overdueAt {
+	timeout := min(roundTrip, s.DefaultRoundTrip+toleratedDelayIntervals*interval) + interval + gracePeriod.Slack
+	if t.GetHealth(now, s.DefaultRoundTrip); now < t.GetUnansweredTime().Add(timeout) {
 		return fabric.Never
 	}
-	failsAt := max(t.GetUnansweredTime().Add(roundTrip+bfd.DetectMultiplier*interval+gracePeriod.Slack), gracePeriod.Until)
+	departedAt := s.getDepartureTime(r, t.GetUnansweredTime())
+	overdueAt := departedAt.Add(timeout)
+	if now < overdueAt {
+		return fabric.Never
+	}
+	failsAt := max(departedAt.Add(roundTrip+bfd.DetectMultiplier*interval+gracePeriod.Slack), gracePeriod.Until)
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
 		if gracePeriod.ShouldDefer(now, failsAt) {
 			return gracePeriod.GetReviewAt(now, failsAt)

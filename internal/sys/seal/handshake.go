@@ -32,8 +32,13 @@ type handshakeState struct {
 	handshaking map[fabric.Endpoint]*peer
 	heldBytes   int
 	sweepAt     fabric.Instant
-	// hasUnflushedHandshake means that HandshakeNetwork needs an Advance.
-	hasUnflushedHandshake bool
+	// deferred holds the messages for HandshakeNetwork, which must not be called from inside its own methods.
+	deferred []deferredHandshake
+}
+
+type deferredHandshake struct {
+	to      fabric.Endpoint
+	message []byte
 }
 
 type pendingHandshake struct {
@@ -68,8 +73,7 @@ func (layer *Layer) sendHandshake(to fabric.Endpoint, message []byte) {
 		layer.Network.Send(node.DataChannel, to, message)
 		return
 	}
-	layer.hasUnflushedHandshake = true
-	layer.HandshakeNetwork.Send(node.DataChannel, to, message)
+	layer.deferred = append(layer.deferred, deferredHandshake{to, message})
 }
 
 // sendHello starts or repeats a handshake, at a limited rate. It offers each of ids, the last first.
@@ -161,7 +165,7 @@ func (layer *Layer) acceptReply(now fabric.Instant, from fabric.Endpoint, secret
 	created.createCiphers()
 	responder.Sessions[index] = created
 	layer.confirmSession(now, responder, index)
-	responder.pending = nil
+	responder.pending, responder.repliedAt = nil, now
 	delete(layer.handshaking, from)
 	if created.Counters == [2]uint32{} {
 		// An empty datagram confirms the session to the responder.

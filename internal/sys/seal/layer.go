@@ -221,9 +221,12 @@ func (layer *Layer) Advance(now fabric.Instant) fabric.Instant {
 	if now >= layer.sweepAt {
 		layer.sweepPeers(now)
 	}
-	layer.hasUnflushedHandshake = false
+	for _, next := range layer.deferred {
+		layer.HandshakeNetwork.Send(node.DataChannel, next.to, next.message)
+	}
+	layer.deferred = layer.deferred[:0]
 	deadline := layer.Machine.Advance(now)
-	if layer.hasUnflushedHandshake {
+	if len(layer.deferred) > 0 {
 		return now
 	}
 	return deadline

@@ -57,7 +57,9 @@ type peer struct {
 
 	// heardAt is when the peer last proved that it has a session.
 	heardAt fabric.Instant
-	// mayHaveRestarted means that it has not since ReportPossibleRestart.
+	// repliedAt is when it last answered a hello.
+	repliedAt fabric.Instant
+	// mayHaveRestarted means that it has not been heard since ReportPossibleRestart.
 	mayHaveRestarted bool
 	// pending is nil unless a hello is unanswered or a datagram is held.
 	pending *pendingHandshake
@@ -118,6 +120,14 @@ func (layer *Layer) ReportPossibleRestart(endpoint fabric.Endpoint) {
 	if target := layer.peers[endpoint]; target != nil {
 		target.mayHaveRestarted = true
 	}
+}
+
+// GetHandshakeTime implements node.Sealing.
+func (layer *Layer) GetHandshakeTime(endpoint fabric.Endpoint) fabric.Instant {
+	if target := layer.peers[endpoint]; target != nil {
+		return target.repliedAt
+	}
+	return 0
 }
 
 // releaseHeld follows a proof that target has its sessions.
