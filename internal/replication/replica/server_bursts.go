@@ -17,6 +17,9 @@ const (
 	// The tenant segments beyond their share have tenantBurstFactor times the rate and burst, together. Their records
 	// are cheap: they share the cache lines of one table, and cause few joins.
 	tenantBurstFactor = 5
+	// A rack that has exceeded its reserve counts as quiet again after at most reserveDebtFactor burst times. In a cold start
+	// the racks of a process take turns, and a shorter debt would log the first records of each turn.
+	reserveDebtFactor = 5
 )
 
 // unloggedChanges counts the new records that came too fast for the log.
@@ -80,7 +83,7 @@ func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack 
 		return true
 	}
 	u.overloadedAt = now
-	return chargeBucket(now, &buckets.reserve, time.Second/time.Duration(parameters.RackCreationRate), burstTime, burstTime)
+	return chargeBucket(now, &buckets.reserve, time.Second/time.Duration(parameters.RackCreationRate), burstTime, reserveDebtFactor*burstTime)
 }
 
 // recordUnlogged makes segment due for an Offer.
