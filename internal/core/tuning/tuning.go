@@ -80,7 +80,7 @@ func GetDefaults() *Parameters {
 	return &Parameters{
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 1 << 13,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second, CreationPeerCount: 200,
-		RecoveryOfferDelay: 2 * time.Second, OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: time.Minute,
+		RecoveryOfferDelay: 2 * time.Second, OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 2 * time.Minute,
 		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, JoinWindow: 128, FillRate: 200_000, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
