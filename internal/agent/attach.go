@@ -61,6 +61,13 @@ func newRefusalError(vm *api.VM, refusal string) error {
 
 // AttachVM serves api.AttachVM.
 func (agent *Agent) AttachVM(ctx context.Context, vm api.VM) (api.VM, error) {
+	return attacher{agent}.attachVM(ctx, vm)
+}
+
+// attacher has the steps of AttachVM.
+type attacher struct{ *Agent }
+
+func (agent attacher) attachVM(ctx context.Context, vm api.VM) (api.VM, error) {
 	if err := cmp.Or(validateVM(&vm), completeReservedMACs(&vm)); err != nil {
 		return vm, api.WithCode(api.CodeInvalid, err)
 	}
@@ -96,7 +103,7 @@ func (agent *Agent) AttachVM(ctx context.Context, vm api.VM) (api.VM, error) {
 }
 
 // completeMAC sets a missing MAC to that of the VM that has the request's device, or else to the device's address.
-func (agent *Agent) completeMAC(request *attachRequest) error {
+func (agent attacher) completeMAC(request *attachRequest) error {
 	if request.MAC != 0 {
 		return nil
 	}
@@ -126,7 +133,7 @@ func (agent *Agent) findDeviceOwner(identity tap.Identity) *attachment {
 
 // addOrRepeat changes only probe targets if request repeats an earlier one, so a late retry cannot take back an address.
 // It returns the attachment that a refusal by a switch must remove: none that was there before, or replaces a running one.
-func (agent *Agent) addOrRepeat(ctx context.Context, request *attachRequest) (removable *attachment, err error) {
+func (agent attacher) addOrRepeat(ctx context.Context, request *attachRequest) (removable *attachment, err error) {
 	name := request.GetName()
 	defer agent.locks.lockVM(name)()
 	request.admissionDeadline = time.Now().Add(admissionTimeout)
@@ -175,7 +182,7 @@ func (agent *Agent) addOrRepeat(ctx context.Context, request *attachRequest) (re
 }
 
 // updateProbeTargets needs the VM's lock. The guest of an inactive port still runs at its source, where it may get further IPs.
-func (agent *Agent) updateProbeTargets(previous *vmSnapshot, targets []api.ProbeTarget) error {
+func (agent attacher) updateProbeTargets(previous *vmSnapshot, targets []api.ProbeTarget) error {
 	if previous.state != api.VMInactive || !hasDevice(&previous.saved.VM) || len(targets) == 0 || slices.Equal(targets, previous.saved.GuestTargets) {
 		return nil
 	}
@@ -188,7 +195,7 @@ func (agent *Agent) updateProbeTargets(previous *vmSnapshot, targets []api.Probe
 }
 
 // validateRequest returns the errors that depend neither on an earlier attachment nor on a switch.
-func (agent *Agent) validateRequest(request *attachRequest, previous *vmSnapshot, keepsDevice bool) error {
+func (agent attacher) validateRequest(request *attachRequest, previous *vmSnapshot, keepsDevice bool) error {
 	switch {
 	case errors.Is(previous.hostErr, rack.ErrUnknownRack):
 		return fmt.Errorf("rack %d: %w", request.Rack, rack.ErrUnknownRack)
@@ -242,7 +249,7 @@ func hasSameSettings(left, right *api.VM) bool {
 
 // checkAdmission asks the switches before anything is announced. One that accepted an announcement which another
 // refuses would take the address from the rack in which the VM runs.
-func (agent *Agent) checkAdmission(ctx context.Context, request *attachRequest) error {
+func (agent attacher) checkAdmission(ctx context.Context, request *attachRequest) error {
 	name, refusal := request.GetName(), ""
 	err := agent.pollLoop(ctx, request.admissionDeadline, func(now fabric.Instant) (isAnswered bool, _ error) {
 		refusal, isAnswered = agent.host.QueryCandidate(now, name.Rack, name.GetKey(), request.Sequence)
@@ -257,7 +264,7 @@ func (agent *Agent) checkAdmission(ctx context.Context, request *attachRequest) 
 
 // checkLaterLocationEpoch precedes the activation of a port that was prepared under a higher number than request has. The source
 // cannot know that number, so only the table distinguishes its request from a late repetition of an earlier migration.
-func (agent *Agent) checkLaterLocationEpoch(ctx context.Context, request *attachRequest) error {
+func (agent attacher) checkLaterLocationEpoch(ctx context.Context, request *attachRequest) error {
 	if err := agent.checkAdmission(ctx, request); err != nil {
 		return err
 	}
@@ -272,7 +279,7 @@ func (agent *Agent) checkLaterLocationEpoch(ctx context.Context, request *attach
 }
 
 // newAttachment fixes the sequence number, so that a restart uses the same. The attachment has no device yet.
-func (agent *Agent) newAttachment(request *attachRequest, previous *vmSnapshot) (*attachment, error) {
+func (agent attacher) newAttachment(request *attachRequest, previous *vmSnapshot) (*attachment, error) {
 	added := &attachment{origin: savedVM{
 		VMStatus: api.VMStatus{VM: request.VM}, Identity: request.device.Identity, WasAttachedInactive: request.IsInactive,
 	}}
@@ -290,7 +297,7 @@ func (agent *Agent) newAttachment(request *attachRequest, previous *vmSnapshot) 
 }
 
 // removeRefusedVM withdraws nothing, because the address may belong to a VM that runs in another rack.
-func (agent *Agent) removeRefusedVM(refused *attachment) error {
+func (agent attacher) removeRefusedVM(refused *attachment) error {
 	if refused == nil {
 		return nil
 	}

@@ -24,7 +24,7 @@ func listConfiguredVMs(settings config.RackHost) map[api.VMName]config.VM {
 }
 
 // importConfiguredVMs precedes the loop. It stores the location epoch of each entry that records lacks, and returns their number.
-func (agent *Agent) importConfiguredVMs(records map[string][]byte) int {
+func (agent restorer) importConfiguredVMs(records map[string][]byte) int {
 	imported := map[string][]byte{}
 	for name := range agent.configured {
 		if key := formatRecordKey(name); records[key] == nil {

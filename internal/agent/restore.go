@@ -13,9 +13,12 @@ import (
 	"bilvane.example/evpn/internal/sys/tap"
 )
 
+// restorer has the steps of Start, which precede the loop.
+type restorer struct{ *Agent }
+
 // restoreVMs runs before the loop, and deletes from records those that are obsolete or unreadable. One VM that cannot be restored does
 // not keep the others from working.
-func (agent *Agent) restoreVMs(records map[string][]byte) {
+func (agent restorer) restoreVMs(records map[string][]byte) {
 	restoreAndLog := func(name api.VMName, record *decodedRecord) {
 		err := agent.restoreVM(record)
 		if errors.Is(err, errNotConfigured) || errors.Is(err, rack.ErrUnknownRack) {
@@ -57,7 +60,7 @@ func (agent *Agent) restoreVMs(records map[string][]byte) {
 
 var errNotConfigured = errors.New("vms no longer has the VM with these settings")
 
-func (agent *Agent) restoreVM(record *decodedRecord) error {
+func (agent restorer) restoreVM(record *decodedRecord) error {
 	switch {
 	case record.Detached != nil:
 		return agent.restoreDetachment(record.Detached)
@@ -81,7 +84,7 @@ func (agent *Agent) restoreVM(record *decodedRecord) error {
 
 // restoreAttachment opens no device that it cannot prove to be the VM's own. It accepts any MTU, as the running
 // process did.
-func (agent *Agent) restoreAttachment(saved savedVM) error {
+func (agent restorer) restoreAttachment(saved savedVM) error {
 	if err := agent.restoreDeletion(saved.Deletion); err != nil {
 		return err
 	}
@@ -127,7 +130,7 @@ func (agent *Agent) reopenDevice(attached *attachment) (err error) {
 }
 
 // restoreDetachment removes a configured VM that has left.
-func (agent *Agent) restoreDetachment(detached *detachment) error {
+func (agent restorer) restoreDetachment(detached *detachment) error {
 	name := detached.Last.GetName()
 	if _, err := agent.host.RemoveVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
 		return err
@@ -148,7 +151,7 @@ func (agent *Agent) restoreDetachment(detached *detachment) error {
 }
 
 // restoreDeletion announces the withdrawal of deleted again, unless that is nil.
-func (agent *Agent) restoreDeletion(deleted *savedVM) error {
+func (agent restorer) restoreDeletion(deleted *savedVM) error {
 	if deleted == nil {
 		return nil
 	}

@@ -29,7 +29,7 @@ func (agent *Agent) saveSubnet(rack fabric.RackID, vni fabric.VNI, state []byte)
 }
 
 // restoreSubnets removes the subnets from records, and gives them to the racks.
-func (agent *Agent) restoreSubnets(records map[string][]byte) {
+func (agent restorer) restoreSubnets(records map[string][]byte) {
 	for key, value := range records {
 		if !strings.HasPrefix(key, subnetKeyPrefix) {
 			continue

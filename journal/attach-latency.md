@@ -1,0 +1,22 @@
+# The time from an attach to a durable address
+
+The goal is 20 ms at p99 in one site. `examples/attach-latency` measured it against two reflectors, two switches and a rack process on 4 cores, with TLS and real disks.
+
+The path had three fixed intervals: a switch's Barrier (20 ms), a reflector's group of barriers (20 ms) and its commit (50 ms). The first two had no deadline of their own, and waited for the next wake-up after that.
+The wait call then polled at doubling intervals.
+
+| 1,000 attaches | one at a time: p50 | p99 | all at once |
+|---|---|---|---|
+| fixed intervals | 43 ms | 63 ms | 0.40 s |
+| pauses that follow the last batch, with deadlines; polling that grows by a quarter | 5.9 to 6.4 ms | 9.1 to 10.5 ms | 0.32 to 0.37 s |
+
+The two changes were not measured apart.
+
+| other option | why not |
+|---|---|
+| Shorter intervals | at 5,000 changes a second each reflector would commit five times as often |
+| A token bucket | a client that attaches one VM after another empties it, and is back at the intervals |
+| A flag for an urgent Barrier on managed attaches | most changes of a busy fabric are those, so it is the first option again |
+
+The pause is 3 ms per record of the last batch. At r changes a second the next batch has r × 3 ms times as many records, so the pause falls to 3 ms below 333 a second, and rises to the old interval above.
+A reflector's commit has every change of the fabric, so that rate is the fabric's. **A busy fabric therefore still takes up to 90 ms,** which is the price of its capacity. That case was not measured.
