@@ -43,6 +43,8 @@ func (c *Checkpoint) CheckStored() (isStored bool, err error) {
 		return false, errors.New("the reflector is catching up, so its store may be incomplete")
 	case r.disk.HasFailed() || r.counters.StoreRewrites != c.rewriteCount:
 		return false, errors.New("the reflector's disk has failed, so its store may be incomplete")
+	case !c.isForced && len(r.server.ListQuarantined()) > 0:
+		return false, fmt.Errorf("the store may lack addresses: VNI %d is quarantined; back up another reflector", r.server.ListQuarantined()[0].VNI)
 	}
 	if !c.isTableComplete {
 		if !c.isForced {

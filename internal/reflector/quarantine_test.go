@@ -97,3 +97,19 @@ func TestQuarantineStopsVerification(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaThatAlwaysRefusesIsNotAskedForEver(t *testing.T) {
+	f := newFixture(t)
+	replicaPeer, requestCount := f.Connect(meshPeer, wire.RoleReflector), 0
+	replicaPeer.OnMessage = func(message wire.Message) {
+		if barrier, isBarrier := message.(*wire.Barrier); isBarrier {
+			requestCount++
+			replicaPeer.Send(&wire.BarrierAck{ID: barrier.ID, IsRefused: true})
+		}
+	}
+	f.send(f.first, newUpdate(newAddress(poisonVNI, 0, 1, 1)), &wire.Barrier{ID: 1})
+	f.RunFor(2 * time.Second)
+	if pendingCount := f.reflector.GetStatus(f.Now).PendingBarrierCount; requestCount < 2 || requestCount > 20 || pendingCount != 0 {
+		t.Errorf("%d requests and %d pending barriers, expected 2 to 20 and none", requestCount, pendingCount)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	maxWaiters = 1 << 16
 	maxGroups  = 1 << 10
 	maxClaims  = 1 << 16
+	// maxRepeatedRefusals bounds the refusals of a group beyond one per reflector.
+	maxRepeatedRefusals = 16
 )
 
 // Disk tells which changes are durable. A Writer is one.
@@ -102,6 +104,7 @@ type group[S Session] struct {
 	replicaID    uint64
 	askedAt      fabric.Instant
 	attemptCount int
+	refusalCount int
 	// asked holds the reflectors that have been asked since each candidate last was.
 	asked        []S
 	isReplicated bool
@@ -141,7 +144,7 @@ func (b *Barriers[S]) ReceiveAcknowledgement(now fabric.Instant, p S, ack *wire.
 	for index := range b.groups {
 		if g := &b.groups[index]; g.replica == p && g.replicaID == ack.ID {
 			if g.isReplicated = !ack.IsRefused; ack.IsRefused {
-				g.replicaID = 0
+				g.replicaID, g.refusalCount = 0, g.refusalCount+1
 			}
 		}
 	}
@@ -170,6 +173,9 @@ func (b *Barriers[S]) Answer(now fabric.Instant, mesh []S, isServing bool, recov
 	for index := range b.groups {
 		g := &b.groups[index]
 		switch {
+		case g.refusalCount > len(mesh)+maxRepeatedRefusals:
+			// A quarantine refuses at once and for ever. The switches send the routes again, with a backoff.
+			g.waiters = nil
 		case !g.isReplicated && hasReplica:
 			if replicatingCount < ClaimWindow {
 				replicatingCount += g.claimCount
