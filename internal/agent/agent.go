@@ -20,7 +20,7 @@ import (
 // Each operation takes its VM's lock, validates, saves the state that it will produce, and only then changes the
 // rack. docs/hosts.md has the table of states and operations.
 
-// A wait polls at intervals that grow by a quarter, which bounds the delay that polling adds.
+// A wait polls at doubling intervals.
 const firstPollInterval, maxPollInterval = 500 * time.Microsecond, 20 * time.Millisecond
 
 // Loop is the event loop that owns the rack.Host.
@@ -259,7 +259,7 @@ func (agent *Agent) WaitForVM(ctx context.Context, request api.WaitRequest) (api
 
 // pollLoop calls isDone on the loop until it returns true or an error, or until it has run once after deadline.
 func (agent *Agent) pollLoop(ctx context.Context, deadline time.Time, isDone func(fabric.Instant) (bool, error)) error {
-	for interval := firstPollInterval; ; interval = min(interval+interval/4, maxPollInterval) {
+	for interval := firstPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		isLate := time.Now().After(deadline)
 		if isFinal, err := callOnLoop(agent.loop, isDone); isFinal || isLate || err != nil {
 			return err

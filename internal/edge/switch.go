@@ -216,7 +216,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 		s.forwarder.ClearFlows()
 		s.router.ClearFlows()
 	}
-	deadline = min(deadline, s.feeds.FlushAdvertisements(now))
+	s.feeds.FlushAdvertisements(now)
 	s.learner.ReleaseReturnedRoutes(now)
 	s.learner.RelayRoutes(now)
 	return s.device.Stall.RecordDeadline(now, min(deadline, s.feeds.Flush(now)))

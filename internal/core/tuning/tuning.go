@@ -12,15 +12,7 @@ const (
 	// MaxRoundTrip is the longest supported round trip. A later answer to an echo, a dial or a KEEPALIVE is not awaited.
 	// It is below the failover deadline, and below TCP's first SYN retransmission (1 s).
 	MaxRoundTrip = 450 * time.Millisecond
-	// pausePerRecord is that of GetBatchPause. Above 333 records a second, each batch is larger than the one before.
-	pausePerRecord = 3 * time.Millisecond
 )
-
-// GetBatchPause returns the time from a batch of recordCount records to the next. It reaches interval only at
-// a rate that batching pays for, so the acknowledgements of a quiet fabric wait for no tick (journal/attach-latency.md).
-func GetBatchPause(interval time.Duration, recordCount int) time.Duration {
-	return min(interval, time.Duration(max(1, recordCount))*pausePerRecord)
-}
 
 // Parameters is shared by pointer, and may change between two calls of a state machine.
 type Parameters struct {
@@ -70,7 +62,7 @@ type Parameters struct {
 	// More than MaxUnaskedRelayCount relays first ask the peer for its receipts, which cost as much as that many.
 	MaxUnaskedRelayCount int
 
-	// BarrierInterval groups routes for acknowledgement, on a switch and between reflectors. GetBatchPause shortens it, and AwaitedCommitInterval.
+	// BarrierInterval groups routes for acknowledgement, on a switch and between reflectors.
 	BarrierInterval time.Duration
 	// ReplicaTimeout is how long a barrier waits for one reflector's disk before it asks the next.
 	ReplicaTimeout time.Duration

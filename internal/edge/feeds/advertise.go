@@ -7,7 +7,6 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
-	"bilvane.example/evpn/internal/core/tuning"
 )
 
 const (
@@ -65,7 +64,7 @@ func listRecords(routes []*Route) (records []fabric.Address) {
 
 // FlushAdvertisements sends new routes to the active feeds at once. The standby feeds get a copy
 // later, in case the active reflector turns out to be cut off from the mesh.
-func (s *Set) FlushAdvertisements(now fabric.Instant) (deadline fabric.Instant) {
+func (s *Set) FlushAdvertisements(now fabric.Instant) {
 	a := &s.advertiser
 	s.abandonExpiredBatches(now)
 	if records := listRecords(a.open[a.sentCount:]); len(records) > 0 {
@@ -81,7 +80,7 @@ func (s *Set) FlushAdvertisements(now fabric.Instant) (deadline fabric.Instant) 
 	isResendDue := len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, s.Parameters.ResendDelay)
 	// The answer to a Barrier is about the routes since the previous one, so no resent batch may separate the two.
 	if a.sentCount = len(a.open); a.sentCount > 0 && (now >= a.nextBarrierAt || isRetryDue || isResendDue) {
-		a.nextBarrierAt = now.Add(tuning.GetBatchPause(s.Parameters.BarrierInterval, a.sentCount))
+		a.nextBarrierAt = now.Add(s.Parameters.BarrierInterval)
 		s.closeBatch(now)
 		for _, f := range s.list {
 			if f.isActive {
@@ -95,10 +94,6 @@ func (s *Set) FlushAdvertisements(now fabric.Instant) (deadline fabric.Instant) 
 	if isResendDue {
 		s.resendOldest(now)
 	}
-	if len(a.open) > 0 {
-		return a.nextBarrierAt
-	}
-	return fabric.Never
 }
 
 // resendRefused sends the refused batches with a new token. The epoch has not ended, so they still stand.

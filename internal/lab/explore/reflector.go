@@ -42,7 +42,6 @@ type reflectorHost struct {
 type instantDisk struct{}
 
 func (instantDisk) AddBarrier() durability.Position   { return 0 }
-func (instantDisk) CountLastBatch() int               { return 0 }
 func (instantDisk) IsStored(durability.Position) bool { return true }
 
 func newReflectorHost(p *process, seed uint64, stored disk) *reflectorHost {

@@ -27,7 +27,6 @@ const (
 type Disk interface {
 	AddBarrier() Position
 	IsStored(position Position) bool
-	CountLastBatch() int
 }
 
 // Session is a reflector's session with a switch or another reflector.
@@ -159,12 +158,9 @@ func (b *Barriers[S]) Answer(now fabric.Instant, mesh []S, isServing bool, recov
 	}
 	if len(b.open) > 0 && now >= b.nextGroupAt {
 		b.closeGroups()
-		b.nextGroupAt = now.Add(tuning.GetBatchPause(b.config.Parameters.BarrierInterval, b.config.Disk.CountLastBatch()))
+		b.nextGroupAt = now.Add(b.config.Parameters.BarrierInterval)
 	}
 	deadline, replicatingCount, acknowledgedCount := fabric.Never, 0, 0
-	if len(b.open) > 0 {
-		deadline = b.nextGroupAt
-	}
 	// The session with a paused process stays open. A failing disk is awaited for as long as a silent reflector.
 	hasReplica := slices.ContainsFunc(mesh, func(p S) bool {
 		failedAt := p.GetSessionStatus().DiskFailedAt

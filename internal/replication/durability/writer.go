@@ -123,9 +123,6 @@ func (w *Writer) AddBarrier() Position {
 	return w.awaited
 }
 
-// CountLastBatch returns the number of addresses in the latest commit, which follows the fabric's rate of changes.
-func (w *Writer) CountLastBatch() int { return w.batchKeyCount }
-
 // IsStored reports whether the disk holds every change up to position.
 func (w *Writer) IsStored(position Position) bool { return max(position, w.rewriteEnd) <= w.stored }
 
@@ -181,7 +178,7 @@ func (w *Writer) GetDeadline(isRecovered bool) fabric.Instant {
 	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords, w.networks.isAwaited:
 		interval = 0
 	case w.awaited > w.stored:
-		interval = tuning.GetBatchPause(w.parameters.AwaitedCommitInterval, w.batchKeyCount)
+		interval = w.parameters.AwaitedCommitInterval
 	}
 	return w.lastCommitAt.Add(interval)
 }
