@@ -40,7 +40,7 @@ func Start(options Options) (*Agent, error) {
 	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
 		agent.markChanged(api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
 	})
-	(restorer{agent}).restoreSubnets(records)
+	(restorer{agent}).restoreRouting(records)
 	if (restorer{agent}).restoreVMs(records); (restorer{agent}).importConfiguredVMs(records) > 0 {
 		// A location epoch that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.
 		_ = store.Flush(context.Background())

@@ -10,7 +10,14 @@ import (
 
 // The store also has the subnets of the ports, so a restarted process protects their gateways and serves DHCP before any switch answers.
 
-const subnetKeyPrefix = "subnet-"
+const subnetKeyPrefix, slotKeyPrefix = "subnet-", "slots-"
+
+// slotRecord lets the prefixes of a VM keep their keys across a restart.
+type slotRecord struct {
+	Rack  fabric.RackID `json:"rack"`
+	VM    fabric.Key    `json:"vm"`
+	Slots []int         `json:"slots"`
+}
 
 type subnetRecord struct {
 	Rack fabric.RackID `json:"rack"`
@@ -28,18 +35,37 @@ func (agent *Agent) saveSubnet(rack fabric.RackID, vni fabric.VNI, state []byte)
 	agent.store.Put(fmt.Sprintf("%s%d-%d", subnetKeyPrefix, rack, vni), value)
 }
 
-// restoreSubnets removes the subnets from records, and gives them to the racks.
-func (agent restorer) restoreSubnets(records map[string][]byte) {
+// saveSlots is the rack.SlotObserver.
+func (agent *Agent) saveSlots(rack fabric.RackID, vm fabric.Key, slots []int) {
+	var value []byte
+	if len(slots) > 0 {
+		// The type has no value that fails to encode.
+		value, _ = json.Marshal(slotRecord{rack, vm, slots})
+	}
+	agent.store.Put(fmt.Sprintf("%s%d-%d-%v", slotKeyPrefix, rack, vm.VNI, vm.MAC), value)
+}
+
+// restoreRouting removes the subnets and the slots from records, and gives them to the racks.
+func (agent restorer) restoreRouting(records map[string][]byte) {
+	router := &agent.host.Router
 	for key, value := range records {
-		if !strings.HasPrefix(key, subnetKeyPrefix) {
+		var isValid bool
+		switch {
+		case strings.HasPrefix(key, subnetKeyPrefix):
+			var record subnetRecord
+			isValid = json.Unmarshal(value, &record) == nil && router.RestoreSubnet(record.Rack, record.State)
+		case strings.HasPrefix(key, slotKeyPrefix):
+			var record slotRecord
+			isValid = json.Unmarshal(value, &record) == nil && router.RestoreSlots(record.Rack, record.VM, record.Slots)
+		default:
 			continue
 		}
-		var record subnetRecord
-		if json.Unmarshal(value, &record) != nil || !agent.host.Router.RestoreSubnet(record.Rack, record.State) {
-			// The switches have it too.
+		if !isValid {
+			// The switches have the subnet too, and the VM takes other slots.
 			agent.store.Put(key, nil)
 		}
 		delete(records, key)
 	}
-	agent.host.Router.SetSubnetObserver(agent.saveSubnet)
+	router.SetSubnetObserver(agent.saveSubnet)
+	router.SetSlotObserver(agent.saveSlots)
 }

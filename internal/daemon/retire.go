@@ -83,6 +83,9 @@ func (process *process) retire(ctx context.Context, machine *reflector.Reflector
 		for index := 0; !request.IsDryRun && index < len(links); index++ {
 			machine.RemoveAttachment(now, links[index].Rack, links[index].Switch)
 		}
+		for index := 0; err == nil && !request.IsDryRun && !request.KeepsAddresses && index < len(request.Racks); index++ {
+			machine.WithdrawPrefixes(now, request.Racks[index])
+		}
 		return len(links), err
 	})
 	if err == nil && len(request.Racks) > 0 && !request.KeepsAddresses {

@@ -2,6 +2,7 @@ package rack
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -23,6 +24,10 @@ type prefixTable struct {
 	changed []int
 	// departed holds the VMs that have left in a prepared migration. Until that ends, a switch may still route to them here.
 	departed []fabric.Key
+	// unsaved holds the VMs whose slots have changed since the last Advance.
+	unsaved []fabric.Key
+	// reserved marks the slots of an earlier process, until the first Advance.
+	reserved []bool
 }
 
 func countSlots(prefixes []netip.Prefix) int {
@@ -44,6 +49,9 @@ func (table *prefixTable) setPrefixes(key fabric.Key, prefixes []netip.Prefix) {
 		return
 	}
 	table.departed = slices.DeleteFunc(table.departed, func(other fabric.Key) bool { return other == key })
+	if len(slots) != count {
+		table.unsaved = append(table.unsaved, key)
+	}
 	for ; len(slots) > count; slots = slots[:len(slots)-1] {
 		table.setSlot(slots[len(slots)-1], nil)
 		table.freeSlots = append(table.freeSlots, slots[len(slots)-1])
@@ -55,12 +63,77 @@ func (table *prefixTable) setPrefixes(key fabric.Key, prefixes []netip.Prefix) {
 		rest := prefixes[index*vrf.MaxPrefixesPerSlot:]
 		table.setSlot(slot, &vrf.Declaration{VM: key, Prefixes: rest[:min(len(rest), vrf.MaxPrefixesPerSlot)]})
 	}
+	table.assignSlots(key, slots)
+}
+
+func (table *prefixTable) assignSlots(key fabric.Key, slots []int) {
 	if table.byVM == nil {
 		table.byVM = map[fabric.Key][]int{}
 	}
-	if table.byVM[key] = slots; count == 0 {
+	if table.byVM[key] = slots; len(slots) == 0 {
 		delete(table.byVM, key)
 	}
+}
+
+// reserveSlots keeps slots for the VM with key. Other slots would interrupt its prefixes until the switches had fetched their page.
+func (table *prefixTable) reserveSlots(key fabric.Key, slots []int) (isValid bool) {
+	for index, slot := range slots {
+		if slot < 0 || slot >= vrf.MaxRackSlots || slot < len(table.reserved) && table.reserved[slot] || slices.Contains(slots[:index], slot) {
+			return false
+		}
+	}
+	if len(table.slots) > len(table.reserved) || table.byVM[key] != nil {
+		return false
+	}
+	for _, slot := range slots {
+		for len(table.slots) <= slot {
+			table.slots, table.reserved = append(table.slots, nil), append(table.reserved, false)
+		}
+		table.reserved[slot] = true
+	}
+	table.assignSlots(key, slots)
+	return true
+}
+
+// releaseReservations frees the slots below the highest reserved one that no restored VM has filled.
+func (table *prefixTable) releaseReservations() {
+	if table.reserved == nil {
+		return
+	}
+	for slot, isReserved := range table.reserved {
+		if !isReserved {
+			table.freeSlots = append(table.freeSlots, slot)
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(table.byVM), fabric.Key.Compare) {
+		if table.slots[table.byVM[key][0]] == nil {
+			table.setPrefixes(key, nil)
+		}
+	}
+	table.reserved = nil
+}
+
+// SlotObserver is called with the slots that the prefixes of a VM occupy, after each change of them.
+type SlotObserver func(rack fabric.RackID, vm fabric.Key, slots []int)
+
+// SetSlotObserver replaces the observer.
+func (router *Router) SetSlotObserver(observe SlotObserver) { router.observeSlots = observe }
+
+// RestoreSlots takes over the slots of vm from an earlier process before any AddVM, and reports whether the rack and slots are valid.
+func (router *Router) RestoreSlots(id fabric.RackID, vm fabric.Key, slots []int) (isValid bool) {
+	rack := router.host.racksByID[id]
+	return rack != nil && len(slots) > 0 && rack.routing.prefixes.reserveSlots(vm, slots)
+}
+
+func (router *Router) saveSlots(rack *rack) {
+	table := &rack.routing.prefixes
+	table.releaseReservations()
+	for _, key := range table.unsaved {
+		if router.observeSlots != nil {
+			router.observeSlots(rack.id, key, table.byVM[key])
+		}
+	}
+	table.unsaved = nil
 }
 
 func (table *prefixTable) takeSlot() (slot int) {

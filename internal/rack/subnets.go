@@ -28,6 +28,7 @@ const (
 type Router struct {
 	host          *Host
 	observeSubnet SubnetObserver
+	observeSlots  SlotObserver
 }
 
 // routingState is the part of a Router that belongs to one rack.
@@ -54,6 +55,7 @@ func (router *Router) advance(now fabric.Instant, rack *rack) {
 	if !state.hasNetworks && len(state.subnets)+len(state.prefixes.slots) == 0 {
 		return
 	}
+	router.saveSlots(rack)
 	var entries []vrf.LinkEntry
 	vnis := state.newVNIs
 	if now >= state.reportAt {

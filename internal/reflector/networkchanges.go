@@ -114,3 +114,13 @@ func (r *Reflector) findUnreachableRack(vni fabric.VNI) (found fabric.RackID) {
 	}
 	return found
 }
+
+// WithdrawPrefixes withdraws the declarations of a retired rack.
+func (r *Reflector) WithdrawPrefixes(now fabric.Instant, rack fabric.RackID) {
+	table := &r.networks.table
+	for slot := range len(table.GetSlotDigests(rack)) * vrf.SlotsPerPage {
+		if key := vrf.GetDeclarationKey(rack, slot); table.GetValue(key) != nil {
+			r.networks.applyRecord(table.MakeSuccessor(r.clock.Read(now), key, nil), true)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/bgp"
+	"bilvane.example/evpn/internal/core/vrf"
+)
+
+const testL3VNI fabric.VNI = 200
+
+func newPrefixRoute(vtep fabric.RouterID, routerMAC fabric.MAC) testRoute {
+	route := bgp.Route{Type: bgp.RoutePrefix, IP: netip.MustParseAddr("198.51.100.0"), PrefixLength: 24, Gateway: netip.IPv4Unspecified()}
+	return newRoute(vtep, route, testL3VNI, bgp.NewExtendedCommunity(bgp.KindRouterMAC, uint64(routerMAC)))
+}
+
+// addNetwork makes testVNI the subnet 10.0.0.0/24.
+func (f *fixture) addNetwork(id vrf.NetworkID, l3VNI fabric.VNI) {
+	f.WriteNetworkRecord(&vrf.Record{Key: vrf.GetNetworkKey(id), Sequence: 1, Value: &vrf.Network{Name: fmt.Sprint("n", id), VNI: l3VNI}})
+	f.WriteNetworkRecord(&vrf.Record{Key: vrf.GetSubnetKey(id, testVNI), Sequence: 1, Value: &vrf.Subnet{Gateways: []netip.Prefix{netip.MustParsePrefix("10.0.0.1/24")}}})
+}
+
+// requireRouterMACs checks the external routes that the switches would use for the prefix of newPrefixRoute.
+func (f *fixture) requireRouterMACs(t *testing.T, expected ...fabric.MAC) {
+	t.Helper()
+	f.runFor(time.Second)
+	var macs []fabric.MAC
+	_, records := f.networks.FindMatch(1, netip.MustParseAddr("198.51.100.1"), 32)
+	for _, record := range records {
+		macs = append(macs, record.Value.(*vrf.ExternalRoute).RouterMAC)
+	}
+	if slices.Sort(macs); !slices.Equal(macs, expected) {
+		t.Fatalf("the Router's MACs are %v, expected %v", macs, expected)
+	}
+}
+
+func (r *testReflector) countRouted(substring string) (count int) {
+	for description := range maps.Values(r.exported) {
+		if strings.HasPrefix(description, "routed") && strings.Contains(description, substring) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestImportedPrefixFollowsItsRoute(t *testing.T) {
+	f := newFixture(t, 1)
+	r := f.reflectors[0]
+	r.connect(lowVTEP, false)
+	r.connect(highVTEP, false)
+	// The route precedes its network.
+	r.receive(lowVTEP, newPrefixRoute(lowVTEP, testMAC).encodeAdvertisement())
+	f.requireRouterMACs(t)
+	f.addNetwork(1, testL3VNI)
+	f.requireRouterMACs(t, testMAC)
+	r.receive(lowVTEP, newPrefixRoute(lowVTEP, testMAC+1).encodeAdvertisement())
+	r.receive(highVTEP, newPrefixRoute(highVTEP, testMAC+2).encodeAdvertisement())
+	f.requireRouterMACs(t, testMAC+1, testMAC+2)
+	if r.countRouted("198.51.100.0") != 0 {
+		t.Errorf("the exported routes are %v, expected no imported prefix", r.exported)
+	}
+	r.receive(lowVTEP, newPrefixRoute(lowVTEP, testMAC+1).encodeWithdrawal())
+	f.requireRouterMACs(t, testMAC+2)
+	r.disconnect(highVTEP)
+	f.requireRouterMACs(t)
+}
+
+func TestImportedPrefixSurvivesRestartOfGateway(t *testing.T) {
+	for _, isRepeated := range []bool{true, false} {
+		f, advertisement := newFixture(t, 1), newPrefixRoute(lowVTEP, testMAC).encodeAdvertisement()
+		f.addNetwork(1, testL3VNI)
+		f.reflectors[0].connect(lowVTEP, false)
+		f.reflectors[0].receive(lowVTEP, advertisement)
+		f.requireRouterMACs(t, testMAC)
+		version := f.networks.Version
+		f.startReflector(0)
+		r := f.reflectors[0]
+		r.connect(lowVTEP, false)
+		if f.requireRouterMACs(t, testMAC); isRepeated {
+			r.receive(lowVTEP, advertisement)
+		}
+		if r.receive(lowVTEP, bgp.AppendUnreach(nil, bgp.FamilyEVPN, nil)); !isRepeated {
+			f.requireRouterMACs(t)
+		} else if f.requireRouterMACs(t, testMAC); f.networks.Version != version {
+			t.Errorf("the table has the version %d, expected the unchanged %d", f.networks.Version, version)
+		}
+	}
+}
+
+func TestSecondGatewayReplacesRoutesOfUnreachableOne(t *testing.T) {
+	f := newFixture(t, 2)
+	f.addNetwork(1, testL3VNI)
+	for _, r := range f.reflectors {
+		r.connect(lowVTEP, false)
+		r.receive(lowVTEP, newPrefixRoute(lowVTEP, testMAC).encodeAdvertisement())
+		r.receive(lowVTEP, bgp.AppendUnreach(nil, bgp.FamilyEVPN, nil))
+	}
+	f.requireRouterMACs(t, testMAC, testMAC)
+	f.failed[f.reflectors[1].gateway.routerID], f.reflectors = true, f.reflectors[:1]
+	f.noteTopology()
+	f.requireRouterMACs(t, testMAC)
+	f.reflectors[0].receive(lowVTEP, newPrefixRoute(lowVTEP, testMAC).encodeWithdrawal())
+	f.requireRouterMACs(t)
+}
+
+func TestConflictWithdrawsRoutesOfSubnet(t *testing.T) {
+	f := newFixture(t, 1)
+	r := f.reflectors[0]
+	f.addNetwork(1, testL3VNI)
+	f.claimAddress(testKey, 1, 0x0a000005)
+	declaration := &vrf.Declaration{VM: testKey, Prefixes: []netip.Prefix{netip.MustParsePrefix("10.244.0.0/16")}}
+	f.WriteNetworkRecord(&vrf.Record{Key: vrf.GetDeclarationKey(1, 0), Sequence: 1, Value: declaration})
+	if f.runFor(time.Second); r.countRouted("10.0.0.0/24") != 2 || r.countRouted("10.0.0.5") != 1 || r.countRouted("10.244.0.0/16") != 1 {
+		t.Fatalf("the exported routes are %v, expected the subnet from both switches, the host and its prefix", r.exported)
+	}
+	f.addNetwork(2, testL3VNI+1)
+	if f.runFor(time.Second); r.countRouted("") != 0 {
+		t.Errorf("the exported routes are %v, expected none in an L3 VNI", r.exported)
+	}
+}
