@@ -1,0 +1,48 @@
+# Fair shares
+
+One tenant's UDP flood gave another 210 ms of delay and 30% loss. The queue was the receiving rack process's socket: 6 MB that all tenants share.
+[Performance](../docs/performance.md#between-guests) has the results.
+
+| option | result |
+|---|---|
+| a socket buffer of 256 KiB | 27 ms, but still 27% loss, and no room for bursts |
+| a queue per tenant segment and port in the process | not built. It copies every frame, reorders frames against a migration's control datagrams, and needs a second version for the switch. |
+| **drop the late frames of the busiest senders as they are read** | chosen: about 20 ms and no loss. One layer serves both roles, and has no state until the first backlog |
+
+Dropping costs a twentieth of forwarding, so the socket drains as fast as needed. The delay comes from the kernel's arrival time, because bytes do not tell it: a megabyte is 1 ms of
+TCP or 30 ms of small packets. The counts are of admitted frames, which makes the shares equal among floods. Frames that ask for an acknowledgement are kept, or steering would avoid a working path.
+
+The first version also dropped multicast. `wide-segment-drops-broadcast-burst` failed: 400 permitted broadcasts to 540 racks are 100,000 datagrams on one link.
+Multicast has its own limit and fair queues, and is now exempt.
+
+## The cost to small packets
+
+A flood of 60-byte frames now delivers about 20% fewer than in 0.3, on 4 shared cores. Four samples of 1 s each, in kpps:
+
+| build | kpps |
+|---|---|
+| 0.3 | 230 to 268 |
+| offload and shedding | 172 to 216 |
+| shedding after 25 ms instead of 8 | 213 to 220 |
+| no shedding | 195 to 219 |
+| 64 reads per poll instead of 256 | 186 to 216 |
+
+So shedding is not most of it. The TAP `write` is 85% of the receiving process in 0.3, and 80% now. The sending one takes 0.8 cores instead of 0.7, presumably for the checksums that the kernel
+used to compute, and the rest is unexplained. Coalescing UDP segments for the `write` (Linux 6.2) is the untried remedy.
+
+## Egress rate
+
+A plain token bucket drops most of a 64 KB frame at once, and needs a burst of a retransmission timeout for TCP to use its rate. That burst would exceed the limit. So the excess waits in a queue of 25 ms.
+Not reading the device would need no queue, but would hold the guest's VRRP behind its data.
+
+| limit | one TCP stream | eight | UDP flood |
+|---|---|---|---|
+| 1 Mbit/s | 0.95 | | |
+| 10 Mbit/s | | | 9.95 |
+| 100 Mbit/s | 92 | 95 | |
+| 1 Gbit/s | 948 | 938 | |
+
+## Broadcasts
+
+A multicast stream used up `broadcast_rate`, and VRRP and ARP with it. Reserving a part of the bucket would have lowered the released burst of one class or the other, so each class has the whole rate.
+Within a class, a sender other than the one that took the last token may overdraw the bucket slowly, and the flood repays that.

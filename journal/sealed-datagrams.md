@@ -1,0 +1,61 @@
+# Sealed datagrams
+
+Whoever could forge a source address could inject frames, announce VMs or take a session down, and guests' payloads crossed the underlay in the clear.
+[The protocol](../docs/protocol/sealing.md) has the result.
+
+## Where it sits
+
+It is a layer between the driver and the state machine, like TLS. No state machine sees a key, and the simulator runs without it. The price is that the simulator
+finds none of its bugs: both faults below were found by a lab of 160 switches, and by no unit test.
+
+## Fitting 68 bytes
+
+A type, a counter and a tag need 21 bytes, and the largest header already had all 68.
+
+| option | why not |
+|---|---|
+| a field-by-field format of its own | a second codec for 20 kinds, which every new field must follow |
+| a tag of 12 bytes | still 8 bytes too long for a broadcast |
+| fewer racks per broadcast | costs every unsealed fabric more datagrams |
+| **rewrite the 16-byte prefix as 7, omit two implied fields, and split the two rare headers that remain** | chosen. The fields are copied as bytes |
+
+The counter has 32 bits, and a session is renewed at half of them. That is simpler than reconstructing the high bits.
+
+## Keys
+
+A key from the two start values alone would need a replay window for every earlier process of a peer. So each handshake has fresh values from both ends, and the
+responder uses a session only after the initiator has. A key without a round trip needs synchronized clocks, or start values from the reflectors. Neither holds in every fault.
+
+Everything is encrypted, also on links. Authentication alone would save about 0.2 µs per full frame there, by the microbenchmark, but is a second format.
+
+## Turning it on
+
+Three modes are one too few. A node in `accept` cannot know whether a peer that it has never used is `off` or `require`, so one of the two loses its first frames.
+Sending both formats risks a duplicate. `prefer` is the step between, as in MongoDB's TLS modes. A secret needs no such step: a node that has two renews all its sessions
+with the higher, the idle ones too, before the older is dropped.
+
+An inventory of 0.3 and a new one look alike, so the secret's number tells them apart. Secret 1 is created only with an authority, and `auto` requires sealing only if that exists.
+`--new-secret` starts at 2, so files alone never turn it on.
+
+The secrets were first PEM blocks inside the certificate file, so that the released installation steps would copy them. Two bug scripts failed: a certificate from a
+second authority brought another secret, and cut its node off. They now have a file of their own.
+
+## What failed
+
+The lab had 160 switches in 4 sites, 150,000 VMs and five faults, on 4 cores.
+
+| state | unicasts lost of 53,352 | false detections | violations |
+|---|---|---|---|
+| unsealed, two runs | 63, 75 | 0, 0 | 0, 0 |
+| first version | 912 | 0 | 7 |
+| an attachment record makes an idle session wait for a handshake | 1,050 | 2 | 5 |
+| the same, with 150 ms between sites | 1,077 | 3,474 | 6 |
+| handshakes reach the lab's emulator outside its own calls; echo timeouts start after the handshake | 52, 66 | 2, 26 | 257, 0 |
+| the same, with 150 ms | 106 | 4 | 0 |
+
+- The first guess was a real fault, but not the one in the numbers: a restarted switch cannot open the first datagram of an idle peer, however much later that comes.
+- The losses were the lab's. The layer sent its hello through the emulator from inside the emulator's `Send`, which reused the buffer of the datagram that was about to be held.
+- At 150 ms the first echo of each tunnel took two round trips, which is its timeout.
+- The 257 were final mismatches: a link was withdrawn for half a second during the final check, a second after a session's false detection. The cores were saturated. Its cause was not found.
+
+Those runs used 3.2 to 3.3 cores sealed and 3.0 to 3.3 unsealed, but so near saturation that says little. The reference fabric has not been run sealed.

@@ -1,0 +1,37 @@
+# Segmentation offload on the TAP devices
+
+One TCP stream between two guests got 1.4 Gbit/s, a tenth of kernel VXLAN. Three quarters of the receiving rack process's time was one `write` per frame, each of which
+runs the redirection, the guest's TCP and a wake-up. [Performance](../docs/performance.md#between-guests) has the results.
+
+## Options
+
+These were prototypes on 6 cores, where 0.3 got 1.5 Gbit/s and kernel VXLAN 15.5.
+
+| option | one stream, Gbit/s | cost |
+|---|---|---|
+| **split after `read`, and coalesce before `write`** | 9.6 | chosen: no datagram, switch or privilege changes |
+| carry 64 KB frames as fragments, end to end | 9.5, and twice as much for 8 streams | a format and reassembly. One loss costs 64 KB, and every queue that counts frames grows 47 times |
+| eBPF at tc | 12.8 | a second copy of the forwarding rules, in C, and no sealing |
+| the kernel's VXLAN | 15.5 | no steering, redirection or lossless migration |
+
+## Roofline
+
+With warm caches, per frame of 1,404 bytes: a coalesced UDP send and receive take 188 + 55 ns, a share of a 64 KB TAP `read` or `write` 60 or 101 ns, and AES-GCM 442 + 374 ns.
+
+| node | ns per frame | bound, Gbit/s | measured, ns per frame |
+|---|---|---|---|
+| switch | 260 | 41 | 900 |
+| sending rack process | 250 | 43 | 1,200 |
+| sealed switch | 1,080 | 10 | 2,200 |
+
+The last column is a process's CPU time over the frames of one stream. The sending rack process spends 28% in `sendmmsg`, 21% in TAP calls (over half of it writing ACKs, which
+runs the guest's TCP), 9% on checksums, and 25% on the rules of a port, which run for each segment. On 4 cores no process is saturated: six processes share them, and each
+is 50 to 70% busy. So the next gains are cores, then the port's rules once per 64 KB frame, a vector checksum, and an AES-GCM with VAES, which Go's lacks.
+
+## Details
+
+- Splitting copies no payload. Each segment's headers overwrite the end of the previous one, which has been sent.
+- The receiver verifies each checksum before it coalesces, because the guest then verifies none.
+- One segment waits at a time. A sender's segments arrive in bursts of up to 47, so a table of flows was not built.
+- A persistent device keeps its offloads and header size after its last close. So `Open` sets both, and `Close` clears the offloads unless a successor has the descriptor.
+- An open device cannot gain the header. A handover between a process of 0.3 and a newer one therefore closes the device and opens it again.
