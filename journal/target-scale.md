@@ -6,3 +6,35 @@ Each dimension of `scenarios/target.yaml` can be run alone on 32 cores, but not 
 **What breaks when sites, switches, addresses and the rate of changes grow together?** Memory sets the size of the smallest cluster: about 2 TB, which comes with about 500 cores.
 
 A rehearsal at an eighth of each dimension, on 12 machines, tests the scripts and the check first.
+
+## The runs that failed
+
+Each row is one run on AMD EPYC VMs that share their hardware. "Full" is `import: local`. R is the number of reflectors per site.
+
+| commit | machines, cores | switches; addresses; import; R | result | cause, as measured |
+|---|---|---|---|---|
+| 54a356f1 | 12 of 5 | 750; 1.25M; full; 2, in 6 sites | ran: 2,820 missed deadlines, no wrong answer | the hypervisor withheld up to 2.9 of 5 cores. The nodes had all addresses after 25 s, and were settled after 69 s |
+| 54a356f1 | 96 of 6 | 6,000; 10M; full; 2 | no table after 130 s, before any address; twice | one reflector on a starved VM was suspended about every 1.5 s. 30 of the others kept awaiting it, and all 187 sessions of a serving one kept synchronizing. Each used 0.9 core, 20% of it for link state |
+| 54a356f1 | 96 of 6 | 6,000; 10M; full; 1 | sessions up in 33 s, then collapse | a reflector merged 35,000 addresses/s, and had 5,800 suspensions and 590 closed sessions in 60 s. Switches held at most 220,000 of 6M |
+| 54a356f1 | 96 of 6 | 6,000; 0.5M; full; 1 | started in 84 s; the load saturated site 0 | its switches sent 3,500 datagrams/s each, against 400 elsewhere. I stopped the check after 100 s |
+| 202860f7 | 108 of 5 | 6,000; 10M; on demand; 2 | sessions never all up | reflectors needed 0.6 core with no address, and some session was always down |
+| the same | 103 of 5 | 6,000; 10M; on demand; 1 | collapse; twice | 45,000 addresses/s. A reflector waited for a core as long as it ran, and had 34,000 page faults a second. Streams were not yet filtered by key |
+| the same | 103 of 5, reflectors apart | 1,500; 10M; on demand; 1 | all addresses after 165 s; the lab waited for one flapping link | 250,000 addresses/s at first, then 40,000 from site 0 alone |
+| ebf3c145 | 76 of 5 | the same | 8.8M after 117 s | 62 switches took 3.3 cores, 23% of that to sort their pending lookups |
+| 6dea5484 | 48 of 4; 53 of 7 | 6,000; 10M; on demand; 1 | collapse | racks and reflectors were apart from their switches, so each machine sent 20,000 to 75,000 datagrams/s. A separate UDP probe lost up to 97%, with round trips of 7 s |
+| 119660ba | 56 of 8, a site on each | 6,000; 10M; on demand; 2 | collapse at 1.5M addresses | no loss and little stolen time. 125 switches filled 4 of 7 cores, and a reflector ran for 0.36 s and waited for 1.3 s of each second. Raising its priority afterwards did not end the collapse within 35 s |
+
+## What breaks when the dimensions grow together
+
+1. **Sessions times changes, on one thread.** A reflector with 94 switch sessions merges 250,000 addresses/s. With 375 it merges 45,000, misses its BFD deadlines, and each closed session then costs a whole attachment table and a synchronization.
+   Nothing slows the racks enough meanwhile, so the overload sustains itself. Each dimension alone stays below that point.
+2. **Among 96 reflectors one is always slow.** A peer that keeps returning is never absent for `recovery_timeout`, so a starting reflector waits for it without end.
+3. **The skew concentrates.** With a Zipf exponent of 1.13 and a site affinity of 0.85, site 0 has 15% of all VMs on 2% of the switches. It is the tail of every start, and the first to saturate.
+4. **The lab's own barrier.** It waited until each node had been settled once, which 6,000 nodes on shared machines never are. On several hosts it now continues 10 s after each node is usable.
+
+## Wrong guesses
+
+- **Memory sets the size.** With `on_demand`, 125 switches took 4 to 9 GB. Cores and packets set it: these VMs carry about 20,000 datagrams/s each way, and the hypervisor's work for those counts against their cores.
+- **Stolen time means a busy neighbor.** With busy loops, 11 of 12 VMs lost under 4%. Most of it was the wake-up of idle virtual CPUs. Polling in the idle loop (`haltpoll`, 10 ms) cut it from 0 to 3.7 cores to an even 0.5, which was the VM's CPU limit at work, in stalls of 20 ms.
+  Polling on 7 of 8 virtual CPUs, with the last offline, left under 0.1 on the median machine.
+- **Reflectors need machines of their own.** That moves every session and link onto the network, which is the scarcer resource. Pinning a reflector to two cores was worse than nothing, because its garbage collector then competes with its loop.
