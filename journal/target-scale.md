@@ -38,3 +38,19 @@ Each row is one run on AMD EPYC VMs that share their hardware. "Full" is `import
 - **Stolen time means a busy neighbor.** With busy loops, 11 of 12 VMs lost under 4%. Most of it was the wake-up of idle virtual CPUs. Polling in the idle loop (`haltpoll`, 10 ms) cut it from 0 to 3.7 cores to an even 0.5, which was the VM's CPU limit at work, in stalls of 20 ms.
   Polling on 7 of 8 virtual CPUs, with the last offline, left under 0.1 on the median machine.
 - **Reflectors need machines of their own.** That moves every session and link onto the network, which is the scarcer resource. Pinning a reflector to two cores was worse than nothing, because its garbage collector then competes with its loop.
+
+## What would end at ten times the target
+
+On paper, for 480 sites with one reflector each, 60,000 switches, 120,000 racks, 100 million addresses and 50,000 changes a second. Each row scales a measurement of `where-the-time-goes.md` or a size in the code.
+
+| what | at the target | at ten times | what would replace it |
+|---|---|---|---|
+| Each reflector filters each change for each of its sessions | 0.12 core for 5,000 changes/s and 188 sessions, so 0.25 for 375 | 2.5 cores, on one thread | an index from a key to its importers; sessions on several threads |
+| Each reflector holds every address | 580 MB for 5 million, so 1.2 GB | 12 GB; an empty one merges for 160 s at 620,000 a second | shards by VNI. The largest tenant segment, of 15 million, needs shards by key |
+| The full mesh | 1,128 sessions, with 940 BFD packets/s from each reflector | 114,960 sessions and 9,600 packets/s. Some peer is always slow, and a recovery awaits all | a quorum in place of "every reflector", which shards permit |
+| Every switch holds every attachment and the state of every switch | 36,000 attachments; about 30 MB with no address | 360,000, and ten times the failures reach ten times the switches | subscribe to the racks of the resolved keys and of the hosted tenant segments |
+| The ingress replicates a broadcast | up to 6,000 copies | 60,000 copies, or about 0.3 s of one core at 5 µs each | replication per site |
+| One tenant's home site | 15% of the VMs on 125 switches | 15 million VMs on as many switches; their announcement takes 500 s | nothing in the fabric: a site of that size needs more switches |
+| The lab | 10.0.0.0/8 numbers the VMs; each rack process builds the whole plan, in 330 MB; each host's check holds every VM | over the limits of 16.7 million VMs and 30,000 routers; 3.3 GB per rack process | a plan and a check per range of tenant segments |
+
+The first two end first, and both are the single reflector loop over the whole table.
