@@ -72,9 +72,13 @@ func (s *Switch) listReasons() (reasons api.Reasons) {
 }
 
 // CheckComplete returns an error that wraps node.ErrNotReady before the switch has its table, and while it joins vni.
+// A vni of zero stands for every tenant segment, and needs the fills of the switch's start.
 func (s *Switch) CheckComplete(vni fabric.VNI) error {
 	if !s.device.HasTable {
 		return fmt.Errorf("%w: the switch has no table yet (%v)", node.ErrNotReady, s.listServiceReasons())
+	}
+	if vni == 0 && !s.device.HasFilledTable {
+		return fmt.Errorf("%w: the switch is filling its first table", node.ErrNotReady)
 	}
 	if tenant := s.tenants.Find(vni); tenant != nil && !tenant.IsComplete() && tenant.GetState() != node.SegmentOnDemand {
 		return fmt.Errorf("%w: the switch is joining tenant segment %d", node.ErrNotReady, vni)

@@ -32,3 +32,9 @@ Cost: after the loss of every table, a recovery takes as long as the largest rac
 The script failed again under CPU contention while configured VMs passed through the rack's window, whose backlog paused the bulk steps for longer than the switch waits.
 With three copies on two cores, that build failed 6 of 6 runs, with 11,231 to 12,680 addresses. The build in which configured VMs bypass the window passed 24 of 24, with up to three copies per core.
 With three copies on one core 0.3 failed 3 of 3: twice by the convergence timeout, and once with 12,856 addresses. The wait is still a timeout, so a rack that pauses for 375 ms remains unrepaired.
+
+## Again, with partial tables
+
+The script failed in 12 of 12 runs on a loaded host once a starting switch served during its fills: it listed no address for up to 400 ms.
+My first guess was that the records of its own rack were still pending lookups, and I made serving wait for them. That changed nothing, and is removed.
+The listing of all tenant segments left out each one that was not complete, without an error. It now fails as not ready until the fills of the start have ended, as it does before the first table. 8 of 8 runs pass.
