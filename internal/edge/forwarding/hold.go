@@ -167,6 +167,9 @@ func (f *Forwarder) NoteJoinEnd() { f.held.hasNewRecords = true }
 // CountHeld returns the number of held packets.
 func (f *Forwarder) CountHeld() int { return len(f.held.packets) }
 
+// NoteTraceHeld records that another component would have held the traced packet.
+func (f *Forwarder) NoteTraceHeld() { f.held.isTraceHeld = true }
+
 // TakeTraceHeld reports whether a traced packet would have been held since the last call.
 func (f *Forwarder) TakeTraceHeld() bool {
 	isHeld := f.held.isTraceHeld

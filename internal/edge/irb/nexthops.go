@@ -128,7 +128,7 @@ func (r *Router) findHost(now fabric.Instant, network vrf.NetworkID, record *vrf
 	if hop.tenant == nil {
 		return nextHop{}
 	}
-	if !r.Tenants.LookUpIP(now, hop.tenant, hop.ip) {
+	if !r.lookUpIP(now, hop.tenant, hop.ip) {
 		return hop
 	}
 	if binding, location := hop.tenant.ResolveIP(hop.ip); location != fabric.NoRack {
@@ -139,6 +139,11 @@ func (r *Router) findHost(now fabric.Instant, network vrf.NetworkID, record *vrf
 		r.searchHost(now, network, &hop)
 	}
 	return hop
+}
+
+// lookUpIP reports whether the table decides where ip is. A cut-off switch gets no answer, so it routes by the records that it holds.
+func (r *Router) lookUpIP(now fabric.Instant, tenant *tenants.Segment, ip fabric.IP) bool {
+	return r.Tenants.LookUpIP(now, tenant, ip) || tenant.IsPartial() && r.IsLearning && !r.IsOnline
 }
 
 // findLastOwner returns the live MAC that had ip last, or zero.

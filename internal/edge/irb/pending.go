@@ -73,8 +73,19 @@ func (r *Router) searchHost(now fabric.Instant, network vrf.NetworkID, hop *next
 	return started
 }
 
+func isLookupAnswered(hop *nextHop) bool {
+	if hop.ip != (fabric.IP{}) {
+		return hop.tenant.IsIPResolved(hop.ip)
+	}
+	return hop.tenant.IsResolved(hop.mac)
+}
+
 // holdFrame queues q until hop is resolved. A cut-off switch would get no record, so it holds nothing.
 func (r *Router) holdFrame(now fabric.Instant, q *request, hop *nextHop) {
+	if r.IsTracing && r.IsOnline && hop.tenant.IsPartial() && !isLookupAnswered(hop) {
+		r.Forwarder.NoteTraceHeld()
+		return
+	}
 	if r.IsTracing || !r.IsOnline && r.IsLearning || now.Sub(q.arrivedAt) >= searchTimeout {
 		r.dropFrame(now, q.frame, node.DropUnknownAddress)
 		return
@@ -115,7 +126,7 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 	queue, tenant, hasIP := &r.pending, r.Tenants.Join(now, current.key.VNI), current.key.IP != fabric.IP{}
 	isResolved, isFound := tenant.IsComplete() || tenant.IsPartial(), false
 	if hasIP {
-		isResolved = r.Tenants.LookUpIP(now, tenant, current.key.IP)
+		isResolved = r.lookUpIP(now, tenant, current.key.IP)
 	}
 	hasChanged, isExpired := isResolved != current.isResolved || tenant.GetRootDigest() != current.digest, now >= current.expiresAt
 	current.isResolved, current.digest = isResolved, tenant.GetRootDigest()

@@ -40,7 +40,10 @@ func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, query *packet.Annou
 	key, record := query.Key, fabric.Address{}
 	if s.links.AdmitSegment(now, l, key.VNI) {
 		tenant := s.Join(now, key.VNI)
-		s.LookUpAddress(now, tenant, key.MAC)
+		if !s.LookUpAddress(now, tenant, key.MAC) && tenant.IsPartial() && query.Sequence != 0 && s.IsOnline {
+			// The rack repeats the query. An answer now would say that the address has no later number.
+			return
+		}
 		record, _ = tenant.Get(key.MAC)
 	}
 	ack := packet.Ack{Key: key, Refusal: s.getRefusal(l, key)}

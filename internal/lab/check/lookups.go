@@ -44,10 +44,10 @@ func (m *model) isOnDemand(s *segment) bool {
 	return m.oracle.OnDemandThreshold != 0 && len(s.vms) > m.oracle.OnDemandThreshold
 }
 
-// startPartialPeriod ends an open period that is past its join.
+// startPartialPeriod ends an open period that is past its join. Unless s is imported on demand, that counts as leaving it.
 func (p *tableParser) startPartialPeriod(s *segment, at fabric.Instant, state node.SegmentState) {
 	if previous := p.table.findOpenPeriod(s); previous != nil && min(previous.completeAt, previous.partialAt) != fabric.Never {
-		previous.end, previous.isLeft, previous.isReduced = min(at, fabric.Never-1), true, true
+		previous.end, previous.isLeft, previous.isReduced = min(at, fabric.Never-1), true, p.isOnDemand(s)
 	}
 	period := p.openPeriod(s, at)
 	period.partialAt, period.completeAt, period.isInitial = at, fabric.Never, false

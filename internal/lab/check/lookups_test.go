@@ -42,6 +42,14 @@ func TestPartialTables(t *testing.T) {
 			s.startPartialTable(node.SegmentOnDemand)
 			s.oracle.OnDemandThreshold = choose(isBroken, 4, 3)
 		}},
+		{"only a table on demand may drop its addresses", report.LostAddresses, func(s *script, isBroken bool) {
+			s.oracle.OnDemandThreshold = choose(isBroken, 0, 1)
+			s.addStep(1000, list(switch3), func(n *fakeNode, now fabric.Instant) {
+				delete(n.segments, testVNI)
+				n.ObserveSegment(now, testVNI, node.SegmentOnDemand)
+			})
+			s.joinSegment(1000, switch3, nil)
+		}},
 		{"a filled table is whole", report.LostAddresses, func(s *script, isBroken bool) {
 			s.startPartialTable(node.SegmentFilling)
 			s.joinSegment(5000, switch5, map[int]fabric.RackID{vmInRack2: choose[fabric.RackID](isBroken, fabric.NoRack, 2)})

@@ -23,8 +23,11 @@ func (c *routerCheck) findArrival(index, firstEntry int) fabric.Instant {
 		at := fabric.Never
 		if current.period == nil {
 			at = c.findImportEnd(c.vm.segment, start)
-		} else if move := &c.vm.locationEpochs[index]; current.isUnresolved() && !current.period.isFillingAt(move.start) && !c.router.hasRack(move.rack) {
+		} else if move := &c.vm.locationEpochs[index]; current.isUnresolved() && !current.period.isFillingAt(move.start) {
 			at = max(start, current.period.partialAt)
+			if c.router.hasRack(move.rack) {
+				at = max(at, c.vm.getLocationEpochEnd(index))
+			}
 		} else if match := c.vm.findNextLocationEpoch(index, current.rack, end); match >= 0 {
 			at = max(start, c.vm.locationEpochs[match].start)
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -106,6 +107,10 @@ func (p *Peer) queueFills(now fabric.Instant, subscriptions []wire.Subscription)
 			p.fillSize, p.nextFillAt = 0, now
 		}
 		p.fills, p.fillSize = append(p.fills, transfer{vni: subscription.VNI}), p.fillSize+p.server.getOrCreate(subscription.VNI).CountRecords()
+		if len(p.fills) > 1 {
+			// Several fills are those of a starting switch, whose racks lack a link until they end.
+			p.fillSize = math.MaxInt32
+		}
 		return true
 	})
 }
