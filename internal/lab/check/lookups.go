@@ -39,9 +39,9 @@ func (m *model) listResidents(r *router, s *segment) (indexes []int32) {
 	return indexes
 }
 
-// isOnDemand reports whether a switch may hold only the resolved keys of s.
+// isOnDemand reports whether a switch may hold only the resolved keys of s. The threshold counts bindings too, which routed packets cause.
 func (m *model) isOnDemand(s *segment) bool {
-	return m.oracle.OnDemandThreshold != 0 && len(s.vms) > m.oracle.OnDemandThreshold
+	return m.oracle.OnDemandThreshold != 0 && (len(s.vms) > m.oracle.OnDemandThreshold || len(m.oracle.Networks[s.vni]) > 0)
 }
 
 // startPartialPeriod ends an open period that is past its join. Unless s is imported on demand, that counts as leaving it.
