@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -220,12 +219,18 @@ func (l *link) completePull(vni fabric.VNI) requestKind {
 
 // releasePulls lets other links request the tenant segments that this one is sending.
 func (l *link) releasePulls(areRequestsLost bool) {
-	for _, vni := range slices.Sorted(maps.Keys(l.pulls)) {
-		if p := l.pulls[vni]; p.sent != noRequest {
-			if l.releaseSegment(l.owner.findSegment(vni)); areRequestsLost {
-				p.next, p.sent = max(p.next, p.sent), noRequest
-				l.setPull(vni, p)
-			}
+	var requested []fabric.VNI
+	for vni, p := range l.pulls {
+		if p.sent != noRequest {
+			requested = append(requested, vni)
+		}
+	}
+	slices.Sort(requested)
+	for _, vni := range requested {
+		l.releaseSegment(l.owner.findSegment(vni))
+		if p := l.pulls[vni]; areRequestsLost {
+			p.next, p.sent = max(p.next, p.sent), noRequest
+			l.setPull(vni, p)
 		}
 	}
 }
