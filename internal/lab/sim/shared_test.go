@@ -23,7 +23,7 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 )
 
-var sharedSeedCount = flag.Uint64("shared-seeds", 6, "the number of seeds of TestSharedCheckEqualsSingleCheck")
+var sharedSeedCount = flag.Uint64("shared-seeds", 10, "the number of seeds of TestSharedCheckEqualsSingleCheck")
 
 // recordHistory returns the checker's input for a random scenario.
 func recordHistory(t *testing.T, seed uint64, focus chaos.Focus) check.Input {
@@ -132,10 +132,11 @@ func expectEqualReports(t *testing.T, actual, expected *report.Report) {
 
 func TestSharedCheckEqualsSingleCheck(t *testing.T) {
 	t.Parallel()
+	focuses := []chaos.Focus{chaos.FocusRecovery, chaos.FocusDense, chaos.FocusRegions, chaos.FocusFills, chaos.FocusOnDemand}
 	copyCount := 0
 	for seed := range *sharedSeedCount {
 		random := rand.New(rand.NewPCG(seed, 0))
-		intact := recordHistory(t, seed, []chaos.Focus{chaos.FocusRecovery, chaos.FocusDense, chaos.FocusRegions}[seed%3])
+		intact := recordHistory(t, seed, focuses[int(seed)%len(focuses)])
 		for _, input := range []check.Input{intact, damageHistory(t, intact, random)} {
 			expected, err := check.Check(&input)
 			if err != nil {
