@@ -131,6 +131,11 @@ load: {duration: 3s, moves_per_second: 20, cross_site_moves: 0.5, unicast_pps: 5
 faults:
   - {at: 500ms, action: kill, target: {role: reflector, index: 0}, for: 500ms, disk: empty}`)
 	space.writeHostsFile("site: 0", "site: 1")
+	hostsFile, err := os.ReadFile(filepath.Join(space.directory, "hosts.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	space.writeFile("hosts.yaml", "announcement_waves: 2\n"+string(hostsFile))
 	space.startHost(0, "").expectExit(2, "requires --pki")
 	space.startHost(0, "--pki pki").expectExit(2, "pki/ca.crt: no such file")
 	space.expectCommand("cert --dir pki", 0, "pki/ca.crt")
@@ -138,7 +143,9 @@ faults:
 	for _, host := range hosts {
 		host.expectExit(0, ".reduced")
 	}
-	space.expectCommand("lab check history", 0, "PASS")
+	if output := space.expectCommand("lab check history", 0, "PASS"); !strings.Contains(output, "wave_0") {
+		t.Errorf("the verdict has no phase wave_0:\n%s", output)
+	}
 }
 
 func TestHostOfEveryReflectorResumesAfterPowerLoss(t *testing.T) {

@@ -28,7 +28,10 @@ type File struct {
 	Ports [2]uint16 `yaml:"ports,flow"`
 	// PathAsymmetry, if set, bounds the difference between the one-way delays to and from the first host.
 	PathAsymmetry *time.Duration `yaml:"path_asymmetry"`
-	Hosts         []Host         `yaml:"hosts"`
+	// AnnouncementWaves is the number of groups of sites that announce their VMs one after another. More than one lets a fabric start
+	// that all at once would overload. The default is 1, because startup_s is otherwise no cold start. See journal/target-scale.md.
+	AnnouncementWaves int    `yaml:"announcement_waves"`
+	Hosts             []Host `yaml:"hosts"`
 
 	document *config.Document
 }
@@ -45,7 +48,7 @@ type Host struct {
 
 // Parse decodes and validates a hosts file for a scenario with siteCount sites.
 func Parse(path string, data []byte, siteCount int) (*File, error) {
-	file := &File{Ports: [2]uint16{defaultFirstPort, defaultLastPort}}
+	file := &File{Ports: [2]uint16{defaultFirstPort, defaultLastPort}, AnnouncementWaves: 1}
 	document, err := config.Decode(path, data, file)
 	if err != nil {
 		return nil, err
@@ -56,6 +59,8 @@ func Parse(path string, data []byte, siteCount int) (*File, error) {
 		return nil, document.Errorf("ports", "expected [first, last] with 1 <= first <= last, got %v", file.Ports)
 	case file.PathAsymmetry != nil && *file.PathAsymmetry < 0:
 		return nil, document.Errorf("path_asymmetry", "%v is negative", *file.PathAsymmetry)
+	case file.AnnouncementWaves < 1 || file.AnnouncementWaves > siteCount:
+		return nil, document.Errorf("announcement_waves", "expected 1 to %d, the number of sites, got %d", siteCount, file.AnnouncementWaves)
 	case len(file.Hosts) == 0 || len(file.Hosts) > maxHostCount:
 		return nil, document.Errorf("hosts", "expected 1 to %d hosts, got %d", maxHostCount, len(file.Hosts))
 	}

@@ -77,7 +77,7 @@ func (instance *lab) converge(ctx context.Context) error {
 		instance.printProgress("announcing %d VMs", len(layout.VMs))
 		return instance.callNodes(ctx, hosts, control.NodeClient.StartAnnouncing)
 	}
-	if err := announce(ctx); err != nil {
+	if err := instance.announceInWaves(ctx, hosts); err != nil {
 		return err
 	}
 	hasAddresses := func(id topology.NodeID, status *api.Status) bool {
@@ -96,9 +96,6 @@ func (instance *lab) converge(ctx context.Context) error {
 		lastCount = status.AddressCount
 		return isConstant && lastCount > 0
 	}
-	hasNoPendingVM := func(_ topology.NodeID, status *api.Status) bool {
-		return status.Role == api.RoleRack && countPendingVMs(status) == 0
-	}
 	for index, next := range []stage{
 		{description: "rack processes have announced their VMs", nodes: slices.Concat(reflectors[:min(1, len(reflectors))], hosts), isReady: isAnnounced, isUsable: hasNoPendingVM},
 		{description: "reflectors hold every address", nodes: reflectors, isReady: hasAddresses, retry: announce},
@@ -111,6 +108,31 @@ func (instance *lab) converge(ctx context.Context) error {
 	}
 	instance.printProgress("converged")
 	return nil
+}
+
+// announceInWaves starts the announcements of the rack processes in hosts, and waits for the end of each wave but the last.
+func (instance *lab) announceInWaves(ctx context.Context, hosts []topology.NodeID) error {
+	layout, waveCount := instance.Topology, 1
+	if instance.share != nil {
+		waveCount = instance.share.file.AnnouncementWaves
+	}
+	instance.printProgress("announcing %d VMs", len(layout.VMs))
+	for wave := 0; ; wave++ {
+		members := slices.DeleteFunc(slices.Clone(hosts), func(id topology.NodeID) bool { return int(layout.Nodes[id].Site)%waveCount != wave })
+		timer := instance.startPhase(fmt.Sprint("wave_", wave))
+		err := instance.callNodes(ctx, members, control.NodeClient.StartAnnouncing)
+		if err != nil || wave == waveCount-1 {
+			return err
+		}
+		current := stage{timer: timer, description: fmt.Sprintf("rack processes of wave %d have announced their VMs", wave), nodes: members, isReady: hasNoPendingVM}
+		if err := instance.waitForStage(ctx, current); err != nil {
+			return err
+		}
+	}
+}
+
+func hasNoPendingVM(_ topology.NodeID, status *api.Status) bool {
+	return status.Role == api.RoleRack && countPendingVMs(status) == 0
 }
 
 // waitForStage polls each node of current until it has been ready once, and then waits for the other hosts.
