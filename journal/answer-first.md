@@ -40,7 +40,9 @@ Counting per rack from the first broadcast on keeps that scan. A table above 32,
 
 - A suspension of 200 ms discarded a fill, as it does a join. At 1.5 million addresses the second attempt missed the deadline. A fill now waits until the session closes or the reflector is skipped.
 - A restarted site was expected to gain, and did not: 5.6 to 6.0 s until it forwards, against a goal of 2 s. A threshold of 256 gave 4.4 to 5.2 s, but a cold start of 56 to 59 s instead of 45,
-  60 MB more per reflector, and fills that outlasted the run. So the size of the tables is not the main cost. At a tenth of the switches the site forwards after 1.4 s, which points to the start of 125 processes on a busy host. That is not profiled.
-- The cold start of `large-segment-joins.yaml` took 42 to 47 s in the quiet runs, against 15 to 19 s for 0.3. It took 18 to 22 s on the busy host while fills ran at a fixed rate. The cause is not traced.
+  60 MB more per reflector, and fills that outlasted the run. So the size of the tables is not the main cost. A site of 8 switches with the same 1.8 million addresses forwards after 1.4 s, of which its reflectors take 0.8 s.
+  The rest therefore grows with the 125 switches that start on a busy host. That is not profiled.
+- The cold start of `large-segment-joins.yaml` took 42 to 47 s in the quiet runs, against 15 to 19 s for 0.3. Lookups are not the cause: it is as slow without a threshold. The switches spend a third of the cores on merging streamed announcements.
 - The time to forward still grows with the switch's own addresses: 0.87 s with 125,000 of them, because each passes through a lookup.
+- A lookup without coverage survived 400 random seeds as a mutant. `TestLookupAwaitsBothSidesOfAPartition` catches it.
 - The first ARP request built a map of every IP: 370 ms at 1.5 million. An open-addressed index of hashes took 159 ms, and 69 ms with prefetching and without double page faults.

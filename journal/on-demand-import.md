@@ -27,7 +27,7 @@ Sharing resolved keys between siblings would close most of that, and is not buil
 - **Hosting racks are kept per reflector.** Dropping the inherited records once lost a rack that an offer had confirmed, and no list of racks had named yet.
 - **No eviction.** A key stays until the switch leaves. Evicting needs the proof that leaving needs, per key.
 - **A declared announcement needs no lookup of its IP.** With one, each VM of a cold start cost three.
-- **A cut-off switch routes by the records that it holds,** although their IPs are unresolved. Otherwise 79 of about 370 routed seeds had `isolated_drops`; now 3 of 100 do.
+- **A cut-off switch routes by the records that it holds,** although their IPs are unresolved. Otherwise 79 of about 370 routed seeds had `isolated_drops`; now 3 of 100 do. In those the sender has moved in during the outage. Without its record the switch cannot tell it from a later tenant of the VNI, and isolation comes first.
 
 ## Found by tests as a user
 

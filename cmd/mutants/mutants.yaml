@@ -612,12 +612,6 @@
   test: internal/replication/replica TestHolderLearnsOfARacksDenialOnceEverySwitchIsHeard
 
 # Partial tables
-- name: lookup-needs-no-coverage
-  file: internal/replication/replica/client_lookups.go
-  old: "if !c.isCovered(l.answered) {"
-  new: "if l.answered == 0 {"
-  focus: on_demand
-  violation: stale_overrides
 - name: repair-omits-the-resolved-keys
   file: internal/replication/replica/client_partial.go
   old: "f.transport.Send(&wire.Selection{Keys: imported.listKeys()})"

@@ -112,6 +112,13 @@ func (s *Switch) holdForIPs(now fabric.Instant, l *links.Link, p *packet.Packet)
 	return true
 }
 
+// receiveRelayedFrame handles a frame that the rack of l has sent to a sibling.
+func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	if !packet.HasValidSource(p.VNI, p.Frame) || !learning.IsAddressResolution(p.Frame) || !s.holdForIPs(now, l, p) {
+		s.learner.ReceiveRelayedFrame(now, l, p)
+	}
+}
+
 // releaseAwaitingFrames handles the frames whose lookups have ended. After paths.MaxHoldTime, or without a reflector, it handles
 // them with the records that the table has, as during a join.
 func (s *Switch) releaseAwaitingFrames(now fabric.Instant) {
@@ -124,7 +131,11 @@ func (s *Switch) releaseAwaitingFrames(now fabric.Instant) {
 		if tenant != nil && s.device.IsOnline && now.Sub(held.heldAt) < paths.MaxHoldTime && !s.lookUpIPs(now, tenant, p.Frame) {
 			return false
 		}
-		if s.links.Find(held.link.Rack) == held.link {
+		switch {
+		case s.links.Find(held.link.Rack) != held.link:
+		case p.Kind == packet.KindProbeRelay:
+			s.learner.ReceiveRelayedFrame(now, held.link, p)
+		default:
 			s.handleFrame(now, held.link, p)
 		}
 		queue.tenantCounts[p.VNI]--

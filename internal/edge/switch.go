@@ -185,7 +185,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		s.learner.ReceiveRelayedRoutes(now, sender, p)
 	case packet.KindProbeRelay:
 		if l := s.links.Find(p.Rack); l != nil && s.paths.FindRack(l.Rack).HasMember(sender) && s.links.AdmitSegment(now, l, p.VNI) {
-			s.learner.ReceiveRelayedFrame(now, l, p)
+			s.receiveRelayedFrame(now, l, p)
 		}
 	default:
 		s.paths.ReceiveControl(now, sender, p)

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/testtier"
 	"bilvane.example/evpn/internal/lab/chaos"
+	"bilvane.example/evpn/internal/lab/faults"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
@@ -148,4 +150,48 @@ func TestResolvedRecordIsACopy(t *testing.T) {
 	}
 	s.startNodes(s.layout.Reflectors...)
 	s.waitForLocation(restartDeadline, residents[0], rackA, s.layout.Reflectors...)
+}
+
+// The restarted switch reaches both sides of a partition. The nearer one answers first, with the location that the switch had replaced.
+func TestLookupAwaitsBothSidesOfAPartition(t *testing.T) {
+	t.Parallel()
+	s, residents := startLargeSegment(t, config.ImportOnDemand)
+	switches, reflectors, bridging := s.layout.Switches, s.layout.Reflectors, s.layout.Switches[2]
+	s.addCondition(faults.Fault{
+		Kind: faults.Partition, Plane: faults.ControlPlane, From: []fabric.RouterID{reflectors[1].RouterID, switches[1].RouterID, switches[3].RouterID},
+	}, reflectors[0], switches[0])
+	s.runFor(restartDeadline)
+	s.moveVM(residents[0], rackA, rackB)
+	s.waitForLocation(moveDeadline, residents[0], rackB, bridging)
+	s.killNodes(bridging)
+	s.runFor(moveDeadline)
+	s.startNodes(bridging)
+	s.waitForLocation(restartDeadline, residents[0], rackB, bridging)
+	if record, _ := s.getRecord(reflectors[0], residents[0]); record.Location() != rackA {
+		t.Errorf("the nearer reflector has the VM in rack %d, expected the old rack %d", record.Location(), rackA)
+	}
+	if locations := s.listLocations(bridging, residents[0]); !slices.Equal(locations, []fabric.RackID{rackA, rackB}) {
+		t.Errorf("the switch held the VM in the racks %v, expected %d and then %d", locations, rackA, rackB)
+	}
+}
+
+// An unmanaged guest answers the probes of its MAC with the IP of a live VM that its switches have not looked up.
+func TestUnresolvedIPIsNotTaken(t *testing.T) {
+	t.Parallel()
+	converged, residents := startLargeSegment(t, config.ImportOnDemand)
+	s := &guestScript{script: converged}
+	s.createVM(newVM(largeVNI, 100, true), rackB)
+	s.runFor(moveDeadline)
+	for index, owner := range residents[:16] {
+		vm := newVM(largeVNI, 200+index, false)
+		rival := &guest{key: getKey(vm), rack: rackB, ips: []fabric.IP{owner.IP.ToIP()}, answers: map[fabric.IP][]fabric.MAC{}}
+		s.servers = append(s.servers, rival)
+		s.attachGuest(rival, false)
+		request := packet.ARP{SenderMAC: residents[20].MAC, SenderIP: residents[20].IP, TargetIP: owner.IP}
+		rival.output = append(rival.output, packet.AppendARPReply(nil, &request, vm.MAC))
+		s.runGuests(moveDeadline)
+		if record, _ := s.getRecord(s.layout.Reflectors[0], vm); record.Location() != rackB || record.IP == owner.IP {
+			t.Errorf("guest %d has the record %+v, expected rack %d without %v", index, record, rackB, owner.IP)
+		}
+	}
 }
