@@ -55,7 +55,7 @@ type NetworkName struct {
 type AddSubnetRequest struct {
 	NetworkName
 	Subnet
-	// IsForced accepts a VNI that was another network's, although a rack with VMs of it is out of reach.
+	// IsForced accepts a VNI that was another network's, although an unreachable switch may still route it there.
 	IsForced bool `json:"force,omitempty"`
 }
 

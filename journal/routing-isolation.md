@@ -10,16 +10,39 @@ An earlier implementation had only the tag, and leaked in exactly that way.
 | option | cost |
 |---|---|
 | A cut-off switch stops routing after a lease | an outage of the reflectors stops all routed traffic, against promise 5 |
-| A reassignment waits until every switch has confirmed the removal | among thousands of switches one is always dead, and cannot be told from one that is cut off |
-| The rack is the witness (chosen) | 4 datagrams a second per link of a rack with ports |
+| A reassignment is refused until every switch has the removal (chosen) | a dead switch cannot be told from one that is cut off, so it blocks the reuse of each VNI that was released after its failure, until it is retired |
+| The rack is the witness (chosen first; it now limits the harm of `--force` and of conflicts) | 4 datagrams a second per link of a rack with ports. Not sufficient |
 
 A packet to or from a VM of 102 passes that VM's rack. If any switch of the rack has a reflector, the rack learns of the change within 250 ms. It drops frames with the old tag itself, and reports the newer version
 to its other switches, which then route nothing from or to 102. Versions make this monotonic, so a rack on both sides of a partition does not flap.
 
-That leaves a rack whose switches are all cut off. Nothing there can know, so the only safe answer is not to make the change: `add-subnet` refuses while such a rack has VMs of the VNI. It also waits 1 s after the removal, for the reports.
-A VM that is attached there later is unknown to the cut-off switch, which therefore routes only for sources in its table.
+## Why the witness is not sufficient
 
-Open: a known VM that migrates into such a rack after the change. Refusing that would drop the packets of every VM that moves during an outage of the reflectors.
+The first rule refused `add-subnet` only while a rack with VMs of the VNI had no reachable switch. But a VM can move into any rack afterwards: in `recovery/migrated_vm_is_routed_in_former_network`, 60 of 60 datagrams reached the former network.
+That rack and its switch see the same as when a VM moves during an outage of the reflectors, where promise 5 requires routing. So only a refusal keeps both promises.
+
+Refusing for every rack without a reachable switch also fails. A rack without ports in the VNI remembers nothing of it, and can lose its informed switch before the VM arrives.
+Carrying the subnet's version in a migration misses a plain attach and the libvirt hook.
+
+So the reflector requires the removal at every switch. One has it if it has been reachable for 1 s, or was so in a complete mesh until 1 s after the removal. A restarted reflector has no such history, and refuses for every unreachable switch.
+
+## A sender without a record
+
+A cut-off switch routes only for sources in its table. Seeds 191 and 842 of `--focus dense --routing` count the drops as `isolated_drops`. In 842, switch-3 restarts, completes its tables at 21.9 s without three VMs of rack 2,
+and is cut off at 25.05 s. Its link to rack 2 works from 25.5 s. It then drops 237 packets of those VMs, of which 2 had a working path.
+
+Two histories give the switch and the rack the same input, an attach of an unknown MAC in VNI 102 and a packet to the gateway:
+
+1. Blue starts a VM in its subnet. Promise 5 requires the delivery.
+2. The operator has removed 102 from blue, and given it to another tenant as a bridged segment. That takes no call that a reflector could refuse. A delivery is a leak.
+
+Isolation outranks, so the drop stays. It costs little: the same switch cannot route the replies either. The proof does not cover a VM that was attached before the switch was cut off, as in both seeds.
+For that the rack could report since when it has had VMs in the VNI. It is not built.
+
+## What remains
+
+- Two sides of a partition can give one unused VNI to different networks. Each routes by its own definition until it hears of the other.
+- The tombstone of a network has no L3 VNI, so `create` cannot tell that it reuses one. A cut-off switch would send the former network's packets to a border router in that VNI.
 
 ## Where the tag is
 

@@ -170,3 +170,43 @@ func TestPrefixFlowsAreSpreadAndStable(t *testing.T) {
 		}
 	}
 }
+
+// The lab's IPs are unique across networks, so its checker cannot detect a lookup that ignores the network.
+func TestEqualAddressesAreRoutedInTheSendersNetwork(t *testing.T) {
+	const blueSenderVNI, blueReceiverVNI = routedVNI + 1, routedVNI + 2
+	f := newRoutingFixture(t, remoteRack)
+	blueSender, blueReceiver := newSubnetRecord(blueNetwork, testVNI, 1), newSubnetRecord(blueNetwork, routedVNI, 1)
+	blueSender.Key, blueReceiver.Key = vrf.GetSubnetKey(blueNetwork, blueSenderVNI), vrf.GetSubnetKey(blueNetwork, blueReceiverVNI)
+	f.send(&wire.NetworkRecords{Records: []*vrf.Record{blueSender, blueReceiver}})
+	f.edge.tenants.Join(f.Now, blueSenderVNI)
+	f.edge.tenants.Join(f.Now, blueReceiverVNI)
+	f.RunFor(settleTime)
+	f.send(&wire.Addresses{Records: []fabric.Address{
+		{Key: fabric.Key{VNI: blueSenderVNI, MAC: localMAC}, Rack: localRack, Sequence: 1, IP: senderIP},
+		{Key: fabric.Key{VNI: blueReceiverVNI, MAC: remoteMAC}, Rack: remoteRack, Sequence: 1, IP: receiverIP},
+	}})
+	// The frames differ only in their VNI. The second pair uses the cached flows.
+	for _, senderVNI := range []fabric.VNI{testVNI, blueSenderVNI, testVNI, blueSenderVNI} {
+		var sent packet.Packet
+		if err := packet.Decode(encodeGatewayFrame(receiverIP), &sent); err != nil {
+			t.Fatal(err)
+		}
+		sent.VNI = senderVNI
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
+		if isRed, isBlue := f.findOutput(routedVNI) != nil, f.findOutput(blueReceiverVNI) != nil; isRed != (senderVNI == testVNI) || isBlue == isRed {
+			t.Errorf("the packet from VNI %d reached red: %t, and blue: %t, expected only its own network", senderVNI, isRed, isBlue)
+		}
+	}
+}
+
+// The VNI may have been removed from the network, and given to another tenant.
+func TestCutOffSwitchRoutesNothingForUnknownSender(t *testing.T) {
+	f := newRoutingFixture(t, localRack)
+	f.edge.HandleDisconnect(f.Now, f.reflector.Connection)
+	f.RunFor(5 * time.Second)
+	frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: localMAC + 100, DestinationMAC: vrf.GatewayMAC, SourceIP: senderIP + 1, DestinationIP: receiverIP})
+	f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, frame))
+	if sent := f.findOutput(routedVNI); sent != nil || f.routePacket(receiverIP) == nil {
+		t.Errorf("the switch sent %+v for the unknown sender, expected only the packet of localMAC", sent)
+	}
+}

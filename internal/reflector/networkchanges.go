@@ -11,13 +11,8 @@ import (
 	"bilvane.example/evpn/internal/replication/durability"
 )
 
-const (
-	// reassignmentDelay lets every rack that has a reachable switch learn of the removal of a subnet, and tell its other
-	// switches, before another network gets the VNI (journal/routing-isolation.md).
-	reassignmentDelay = time.Second
-	// ackRetryInterval repeats a request that a session has lost.
-	ackRetryInterval = time.Second
-)
+// ackRetryInterval repeats a request that a session has lost.
+const ackRetryInterval = time.Second
 
 // NetworkPlan returns the record of an operator's change of table at the fabric time at, or nil if there is nothing to store.
 type NetworkPlan func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error)
@@ -48,8 +43,8 @@ func (change *NetworkChange) Advance(now fabric.Instant) error {
 			return fmt.Errorf("%w: the reflector is catching up", node.ErrNotReady)
 		}
 		record, err := change.plan(&service.table, r.clock.Read(now))
-		if err == nil && record != nil {
-			err = change.checkReassignment(now, record)
+		if err == nil {
+			err = change.checkRecord(now, record)
 		}
 		if err != nil || record == nil {
 			return err
@@ -80,39 +75,20 @@ func (change *NetworkChange) isReplicated() bool {
 	})
 }
 
-// checkReassignment keeps a VNI from a new network while a rack may still route it in its former one.
-func (change *NetworkChange) checkReassignment(now fabric.Instant, record *vrf.Record) error {
-	r, table, vni := change.service.reflector, &change.service.table, fabric.VNI(record.Index)
-	if record.Kind != vrf.KindSubnet || record.IsWithdrawn() || table.GetValue(record.Key) != nil {
+// checkRecord returns an error unless record, the result of the plan, takes effect in the whole fabric.
+func (change *NetworkChange) checkRecord(now fabric.Instant, record *vrf.Record) error {
+	service := change.service
+	if record != nil && record != service.table.Get(record.Key) {
+		return change.checkReassignment(now, record)
+	}
+	// The call writes nothing, so it would not supersede an earlier change on the other side of a partition.
+	switch {
+	case service.reflector.feed.isMeshComplete():
 		return nil
+	case record == nil:
+		return fmt.Errorf("%w: this reflector has no such network, but an unreachable reflector may have it: repeat the call when that is back or retired", node.ErrNotReady)
 	}
-	releasedAt := table.GetReleaseTime(vni, vrf.NetworkID(record.Owner))
-	if releasedAt == 0 {
-		return nil
-	}
-	if age := time.Duration(r.clock.Read(now) - releasedAt); age.Abs() < reassignmentDelay {
-		return fmt.Errorf("%w: another network has just given up VNI %d", node.ErrNotReady, vni)
-	}
-	if rack := r.findUnreachableRack(vni); rack != fabric.NoRack && !change.isForced {
-		return fmt.Errorf("%w: rack %d has VMs of VNI %d and no reachable switch, so it may still route them in their former network: "+
-			"repeat the call when it is back, or force it if its switches are off", vrf.ErrConflict, rack, vni)
-	}
-	return nil
-}
-
-// findUnreachableRack returns one of the fabric's own racks that has an address in vni and no link to a reachable switch, or fabric.NoRack.
-func (r *Reflector) findUnreachableRack(vni fabric.VNI) (found fabric.RackID) {
-	isInformed := func(link fabric.Attachment) bool {
-		return link.Endpoint.IsThirdParty() || link.State != fabric.LinkDown && r.IsSwitchReachable(link.Switch)
-	}
-	if segment := r.GetTable(vni); segment != nil {
-		segment.VisitLive(func(_ fabric.MAC, rack fabric.RackID) {
-			if found == fabric.NoRack && !slices.ContainsFunc(r.attachments.byRack[rack], isInformed) {
-				found = rack
-			}
-		})
-	}
-	return found
+	return fmt.Errorf("%w: this reflector has the network, but an unreachable reflector may have deleted it: repeat the call when that is back or retired", node.ErrNotReady)
 }
 
 // WithdrawPrefixes withdraws the declarations of a retired rack.

@@ -27,6 +27,8 @@ type networkService struct {
 	isAckNeeded bool
 	// hasPeerWork means that some peer may have unsent buckets or an unanswered AckID.
 	hasPeerWork bool
+	// contacts omits a switch whose reachability has not changed since the table got its first record.
+	contacts map[fabric.RouterID]switchContact
 }
 
 // networkPeer is the part of a networkService that belongs to one session.

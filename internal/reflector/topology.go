@@ -145,7 +145,7 @@ func (t *topology) updateTopology(now fabric.Instant) {
 	if !t.IsStale() {
 		return
 	}
-	previous := t.Component
+	previous, previousSwitches := t.Component, t.Reachable
 	changes := t.Update()
 	if t.isLocalStale = t.isLocalStale || changes.Missing; changes.Component {
 		r.feed.announceStatus()
@@ -160,6 +160,7 @@ func (t *topology) updateTopology(now fabric.Instant) {
 		p.replica.NeedsRelays = !p.isClosed && t.LacksSession(p.id)
 	}
 	if changes.Reachable {
+		r.networks.noteReachability(now, previousSwitches)
 		r.feed.isVisitDue = true
 		for _, p := range r.clients {
 			p.queue.isUrgent = true

@@ -11,3 +11,7 @@ Found by an independent tester (a model). `test/bugs/recovery/later_subnet_chang
 
 Networks keep the old rule. A deletion by a name that the table lacks has no ID to write a tombstone for. A creation that rewrote the record would revive
 a deleted network with all its subnets, whose VNIs may have new tenants.
+
+So these two calls, which write nothing, succeed only in a complete mesh (`recovery/network_change_in_partition_has_no_effect`). The cost: while a reflector is dead, an orchestrator's
+repetition of a successful `create` or `delete` fails. No reflector can tell a dead peer from one that serves the other side. `add-subnet` for a network that the other side has deleted
+still succeeds, with the result of the order "add, then delete". Refusing it would stop every change while one reflector is down.

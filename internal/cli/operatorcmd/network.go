@@ -109,7 +109,7 @@ func newAddSubnetCommand(options *queryOptions) *cobra.Command {
 	flags.StringSliceVar(&gateways, "gateway", nil, "the gateway's IPv4 and IPv6 `addresses`, each with the length of its prefix")
 	flags.BoolVar(&request.HasDHCP, "dhcp", false, "lease each VM its --ips, and send router advertisements")
 	flags.StringSliceVar(&servers, "dns", nil, "the `addresses` of the DNS servers in a lease")
-	flags.BoolVar(&request.IsForced, "force", false, "take a VNI that was another network's, although a rack with VMs of it is out of reach")
+	flags.BoolVar(&request.IsForced, "force", false, "take a VNI that was another network's, although a switch is unreachable; safe only if that switch is off")
 	requireFlags(command, "gateway")
 	return command
 }

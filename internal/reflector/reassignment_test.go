@@ -1,0 +1,86 @@
+package reflector
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
+)
+
+const reassignedVNI fabric.VNI = 102
+
+// newReleaseFixture has no mesh. The network blue has just given up reassignedVNI, which red may take.
+func newReleaseFixture() *fixture {
+	f := newFixtureWithMesh(nil)
+	f.reflector.BeginRestore(node.StoreMetadata{SavedAt: f.GetFabricTime()})
+	f.reflector.FinishRestore(true)
+	f.reflector.RestoreNetworks([]*vrf.Record{
+		{Key: vrf.GetNetworkKey(1), Sequence: 1, Value: &vrf.Network{Name: "blue", VNI: 9001}},
+		{Key: vrf.GetNetworkKey(2), Sequence: 1, Value: &vrf.Network{Name: "red", VNI: 9002}},
+	})
+	f.reflector.Advance(f.Now)
+	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
+	f.send(f.second, &wire.Attachments{Records: []fabric.Attachment{{Rack: 2, Switch: secondSwitch.RouterID, Endpoint: secondSwitch.Address, Sequence: 1, State: fabric.LinkUp}}})
+	f.RunFor(5 * time.Second)
+	f.reflector.RestoreNetworks([]*vrf.Record{{Key: vrf.GetSubnetKey(1, reassignedVNI), Sequence: fabric.Sequence(f.reflector.clock.Read(f.Now))}})
+	return f
+}
+
+// reassignSubnet returns the result of giving reassignedVNI to red, after the time for one commit.
+func (f *fixture) reassignSubnet(isForced bool) error {
+	change := f.reflector.NewNetworkChange(func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
+		return table.PlanSubnet(at, "red", reassignedVNI, &vrf.Subnet{Gateways: []netip.Prefix{netip.MustParsePrefix("10.0.2.1/24")}})
+	}, isForced)
+	if err := change.Advance(f.Now); change.Record == nil {
+		return err
+	}
+	f.RunFor(time.Second)
+	return change.Advance(f.Now)
+}
+
+func TestReassignmentRequiresRemovalAtEverySwitch(t *testing.T) {
+	for name, test := range map[string]struct {
+		// connectedTime is how long the second switch stays after the removal. prepare runs 5 s later.
+		connectedTime time.Duration
+		prepare       func(f *fixture)
+		isForced      bool
+		expected      error
+	}{
+		"switch has missed the removal": {expected: vrf.ErrConflict},
+		"switch has the removal":        {connectedTime: 2 * time.Second},
+		"call is forced":                {isForced: true},
+		"switch is retired":             {prepare: func(f *fixture) { f.reflector.RemoveAttachment(f.Now, 2, secondSwitch.RouterID) }},
+		"switch has just reconnected":   {prepare: func(f *fixture) { f.connectSwitch(secondSwitch, 2) }, expected: node.ErrNotReady},
+		"switch is back": {prepare: func(f *fixture) {
+			f.connectSwitch(secondSwitch, 2)
+			f.RunFor(2 * time.Second)
+		}},
+		"switch was back for 200 ms": {expected: vrf.ErrConflict, prepare: func(f *fixture) {
+			f.Disconnect(f.connectSwitch(secondSwitch, 2))
+			f.RunFor(5 * time.Second)
+		}},
+		"switch without attachments has missed the removal": {connectedTime: 2 * time.Second, expected: vrf.ErrConflict, prepare: func(f *fixture) {
+			f.reflector.RemoveAttachment(f.Now, 2, secondSwitch.RouterID)
+			f.Disconnect(f.first)
+			f.reflector.RestoreNetworks([]*vrf.Record{{Key: vrf.GetSubnetKey(1, reassignedVNI), Sequence: fabric.Sequence(f.reflector.clock.Read(f.Now))}})
+			f.RunFor(5 * time.Second)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newReleaseFixture()
+			f.RunFor(test.connectedTime)
+			f.Disconnect(f.second)
+			if f.RunFor(5 * time.Second); test.prepare != nil {
+				test.prepare(f)
+			}
+			if err := f.reassignSubnet(test.isForced); !errors.Is(err, test.expected) {
+				t.Errorf("the reassignment returned %v, expected %v", err, test.expected)
+			}
+		})
+	}
+}
