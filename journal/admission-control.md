@@ -74,3 +74,16 @@ The full-size run of `overload.yaml` there precedes [the cached join of historie
 - A stall of a rack process for over 1 s still makes its racks announce all VMs, behind the changes. Without reflectors, those announcements are repeated each second.
 - New addresses beyond the reflectors' creation rate are not returned, so their slots wait for the verdict or the timeout.
 - A host that loses a quarter of its CPU time was not measured again.
+
+## The throttle
+
+188 switches on 4 cores, with a surge of several times their capacity, had a run queue of 40 threads per core for 25 s, 4,487 false detections, 1,289 late broadcasts and final mismatches. The profile showed two causes.
+
+- **Aging grew with the backlog.** A VM that has left, and whose arrival waits in a window, is silent when its turn comes. Its task probed and asked every 200 ms without a budget, and the rack, with 7% of a core, answered too late to stop it.
+  Sending took 40% of the switches' time. On a saturated host the rounds of aging tasks are now spaced by their number.
+- **Two slots per rack are too many.** 3,000 racks then have 6,000 changes in flight, and the reference fabric returns about 3,600 in 400 ms. So the process now limits its rate too.
+
+| controller | result, one run each on a loaded host |
+|---|---|
+| lower the rate while the run queue is long, and faster while returns are late | a smaller surge had only late moves. But `reflector-outage-backlog.yaml` took 15 s, and in the simulator a queue of other work held the rate at its minimum for ever |
+| lower it once per return time while returns are late, and else raise it | chosen. That surge drained in 10 s instead of 20, with 31 late broadcasts in its first seconds |

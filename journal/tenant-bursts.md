@@ -40,3 +40,11 @@ The time until 50 new VMs of another tenant are on every switch, in the simulato
 `churn-8000.yaml` passes under seeds 1 to 8, through the scaled rate alone.
 
 What remains: the VMs of the burst itself reach remote switches only after it. A sustained rate above the limit is therefore up to 60 s late.
+
+## Streaming the burst itself
+
+20,000 creations a second by one tenant waited for the end of their burst. What makes a cold start expensive is that it touches every tenant segment, and joins them all. A burst in a few tenant segments shares cache lines and causes few joins.
+So the tenant segments beyond their share now have a bucket of their own, with five times the common rate. A cold start still empties the common bucket in 0.2 s, through the many small tenant segments, and then nothing draws on the new one.
+A rack beyond its share keeps the old rule, because its VMs belong to many tenants.
+
+The log is also sized by time: a minute, in chunks, so that growing copies nothing. It stops at a quarter of the table, because a replay looks each record up, and a reconciliation of the whole table costs about as much.

@@ -1,0 +1,54 @@
+# Where the time goes at 10,000 moves a second, and batches
+
+## Problem
+
+At d932909 the reference fabric met its deadlines up to between 4,000 and 5,000 moves/s on 32 cores. The target is 10,000.
+
+Profiles are from `perf record -g -e cpu-clock` over all processes. A full-size fabric did not start beside the other work of the development machine, so they come from smaller ones, and full-size figures from a guest that ran nothing else.
+
+## Where the time goes
+
+The machines compute: no node waits for a disk or a network, and the run queue is the only wait. 600 switches, 24 reflectors and 12 rack processes at 5,000 moves/s, with the batches below, took 11.5 cores:
+
+| role | cores | of which |
+|---|---|---|
+| switches | 5.9 | merging changes and their repeats 1.4; sending datagrams, mostly BFD, 1.0; parking, waking and polling 0.9; receiving and handling datagrams 0.9; `Advance` 0.7; stream calls 0.4 |
+| reflectors | 4.1 | stream calls 0.8; the store 0.6; flushing feeds 0.5, half of it for the old racks; merging 0.35; BFD 0.4; answers to joins 0.2 |
+| rack processes | 1.5 | sending datagrams, with the wake-ups that they cause, 0.7; handling input 0.45 |
+
+**The roofline.** A move has 600 importers, so 10,000 moves/s are 6 million merges a second. Each reads about 13 cache lines in 5 pages. On this guest an independent load from 4 GB takes 35 ns, and a dependent one 487 ns, because a TLB miss walks two
+page tables. So a merge needs about 0.35 µs with its two repeats, or 2.1 cores. Liveness and the lab's traffic take about 10 cores at any rate, and a move's own messages about 0.35 ms, or 3.5 cores. That is about 16 cores for 10,000 moves/s, and
+32 cores would carry 39,000. The merge took 2.1 to 2.3 µs at the start, and wake-ups per move as much again.
+
+## What each change gains
+
+| change | measured on | before | after |
+|---|---|---|---|
+| The feed's pause grows with the rate | µs per merge, real processes; two different small fabrics, so only roughly | 2.1 | 1.3 |
+| Pending changes by open addressing with tags; all of an import's cache lines prefetched | `BenchmarkColdMoves/batch=640`, ns per move | 610 | 491 |
+| The map of revisions is touched only for a revised record | share of the merges' profile, 188 switches | 20% | not profiled again |
+| Reflectors and rack processes read at intervals | context switches of a rack process, a second | 1,800 to 2,200 | 300 to 550 |
+| Repeats wake no switch, and its streams wait for a wake-up | context switches of a switch at 6,000 moves/s, full size | not measured | 51 to 58, as at 400 moves/s before |
+| No early flush to the old racks above 1,500 changes/s | the profile above | 0.22 cores and their writes | none |
+
+FULLSIZE
+
+## What failed
+
+- **A switch that reads everything every 50 ms.** It had the fewest wake-ups, 50 a second against about 100 in a small fabric, and late moves. An unmanaged VM gets a number only if it stays for the switch's delay in reading its frame plus the wait for the clock,
+  and the busiest VM of the scenario moves every 10 ms. One such VM was not learned for 1.7 s. So datagrams always wake a switch, and the rack decides which need not.
+- **Attachments behind the longer pause.** Past their burst of two they had waited for the next flush of moves, which became 100 ms at each of two reflectors. A killed switch was withdrawn after 893 ms. They now wait only for the unextended pause.
+- **Huge pages for the heap** (`MADV_COLLAPSE` of its dense parts after each bulk transfer). An independent load fell from 35 to 13 ns, and the prefetching of a switch by half, which is 13% of a merge. The one full-size run did not end within 170 s.
+  A page that the host has not backed costs 2.6 ms. Commit 72c8ff65 has the code.
+- **A wrong guess:** that a longer pause makes a sibling claim an unmanaged VM a second time. All rounds of an announcement hash to one link, and 8,000 simulated moves had 8,501 accepted records.
+- **Another:** that the lab's rack process starves BFD in a surge by running its events. It had 10% of a core, and the events a third of that. [Aging and the windows' minimum](admission-control.md#the-throttle) were the causes.
+
+## Not built
+
+| option | estimated gain at 10,000 moves/s | why not |
+|---|---|---|
+| Standby feeds with cursors alone | 2 cores | Each join compares digests with a standby reflector, which needs that one's changes first |
+| Superseded changes omitted from a batch | 0.6 cores | They are 5 to 8% of the records, and the ones that are in the cache |
+| One route per managed move, instead of one per link | 1 core | The rack cannot know whether its switches' reflectors are in one component |
+| Fewer commits at a high rate | 0.5 cores | Later acceptances turn as many repeats into wake-ups |
+| A pause of 21 ms at a low rate | none; a move p99 of about 65 ms instead of 85 | It costs 2 cores at 400 moves/s, and liveness has not become cheaper |
