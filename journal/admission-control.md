@@ -87,3 +87,12 @@ The full-size run of `overload.yaml` there precedes [the cached join of historie
 |---|---|
 | lower the rate while the run queue is long, and faster while returns are late | a smaller surge had only late moves. But `reflector-outage-backlog.yaml` took 15 s, and in the simulator a queue of other work held the rate at its minimum for ever |
 | lower it once per return time while returns are late, and else raise it | chosen. That surge drained in 10 s instead of 20, with 31 late broadcasts in its first seconds |
+
+**What it costs.** Eight labs ran at once on one idle guest, each on 3 cores, with two seeds. `recovery_s`:
+
+| scenario | with the throttle | without |
+|---|---|---|
+| `evacuation-collapse.yaml` | 7.4, 8.2 | 6.0, 6.0 |
+| `reflector-outage-backlog.yaml` | 9.8, 9.9; 1 late failover | 7.0, 11.7; 6 late failovers and a late broadcast |
+
+At full size `overload.yaml` has 38 late broadcasts instead of 3,316. Those that were read in a smaller run may follow from late moves: no ingress floods to a rack whose only VM of the tenant segment waits for admission. That is not confirmed.

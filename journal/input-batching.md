@@ -31,13 +31,32 @@ page tables. So a merge needs about 0.35 µs with its two repeats, or 2.1 cores.
 | Repeats wake no switch, and its streams wait for a wake-up | context switches of a switch at 6,000 moves/s, full size | not measured | 51 to 58, as at 400 moves/s before |
 | No early flush to the old racks above 1,500 changes/s | the profile above | 0.22 cores and their writes | none |
 
-FULLSIZE
+## At full size
+
+One run each, on 32-core guests that ran nothing else. None alternated with d932909. The rates ran the first 32 s of `scenarios/capacity.yaml`, with five of its faults.
+
+| scenario | changes | move p50 / p99, ms | cores | violations |
+|---|---|---|---|---|
+| 6,000 moves/s | only the batches | 242 / 409 | 26.4 | 1 late withdrawal |
+| 10,000 moves/s | only the batches | 930 / 7,466 | 30.3 | 302,305 late moves, 700 other deadlines, 8,996 final mismatches |
+| 7,500 moves/s; the host stole 3.4 cores | all | 4,071 / 23,490 | 26.9 | 211,357 late moves, 27 other deadlines, and a backlog at the end |
+| `evacuation.yaml` | all | 191 / 356 | 19.4 | 1 late withdrawal |
+| `overload.yaml` | all | 11,690 / 47,065 | 25.1 | 670,315 late moves, 38 late broadcasts; caught up 38 s after the surge |
+| `tenant-burst.yaml` | all | 1,664 / 11,241 | 24.7 | 64,309 late moves, 47 late broadcasts, and a backlog at the end |
+
+**10,000 moves/s are not reached.** The fabric carries about 6,000, a sixth of the roofline, and during the overload it applied about 7,000 distinct changes a second by estimate. What stands in the way:
+
+- **CPU time.** At 6,000 moves/s the switches take 15.6 cores, the reflectors 6.8 and the rack processes 3.3, and no part of a profile but the merges exceeds a tenth.
+- **The tail is a restart.** A switch that is killed while a reflector of its site recovers was withdrawn after 893 and 981 ms, once before and once after the fix below. The recovering reflector probably lists it for too long, which is not traced.
+  An empty reflector takes 7.7 s at 6,000 moves/s.
+- **A burst is as expensive as moves.** 20,000 creations a second in a tenant segment that all 1,500 switches import are 30 million merges a second, five times what one machine does. Streaming them saturates it, and other tenants' moves then wait for seconds,
+  which they did not in the simulator while such a burst was deferred. The claim that such records are cheap was not measured before, and this run does not support it.
 
 ## What failed
 
 - **A switch that reads everything every 50 ms.** It had the fewest wake-ups, 50 a second against about 100 in a small fabric, and late moves. An unmanaged VM gets a number only if it stays for the switch's delay in reading its frame plus the wait for the clock,
   and the busiest VM of the scenario moves every 10 ms. One such VM was not learned for 1.7 s. So datagrams always wake a switch, and the rack decides which need not.
-- **Attachments behind the longer pause.** Past their burst of two they had waited for the next flush of moves, which became 100 ms at each of two reflectors. A killed switch was withdrawn after 893 ms. They now wait only for the unextended pause.
+- **Attachments behind the longer pause.** Past their burst of two they had waited for the next flush of moves, which became 100 ms at each of two reflectors. They now wait only for the unextended pause.
 - **Huge pages for the heap** (`MADV_COLLAPSE` of its dense parts after each bulk transfer). An independent load fell from 35 to 13 ns, and the prefetching of a switch by half, which is 13% of a merge. The one full-size run did not end within 170 s.
   A page that the host has not backed costs 2.6 ms. Commit 72c8ff65 has the code.
 - **A wrong guess:** that a longer pause makes a sibling claim an unmanaged VM a second time. All rounds of an announcement hash to one link, and 8,000 simulated moves had 8,501 accepted records.

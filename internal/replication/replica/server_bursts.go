@@ -14,8 +14,8 @@ const (
 	quietTimeDivisor = 24
 	// The share of a tenant segment or rack in the rate and burst of creations is one over these.
 	segmentShareDivisor, rackShareDivisor = 8, 4
-	// The tenant segments beyond their share have tenantBurstFactor times the rate and burst, together. Their records
-	// are cheap: they share the cache lines of one table, and cause few joins.
+	// The tenant segments beyond their share have tenantBurstFactor times the rate and burst, together. Unlike those of
+	// a cold start, their records cause few joins.
 	tenantBurstFactor = 5
 	// A rack that has exceeded its reserve counts as quiet again after at most reserveDebtFactor burst times. In a cold start
 	// the racks of a process take turns, and a shorter debt would log the first records of each turn.
