@@ -155,6 +155,8 @@ func (f *fixture) answerDatagrams() {
 		case datagram.To == rackHost.Address && bfd.Decode(datagram.Payload, &control) == nil:
 			f.control = control
 			f.rackBFD.Receive(f.Now, &control)
+		case datagram.To.Port == fabric.VXLANPort:
+			f.output = append(f.output, datagram)
 		case packet.Decode(datagram.Payload, &sent) != nil:
 		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
 			sent.Kind, f.epoch = packet.KindPathReply, sent.LastSeen.Epoch

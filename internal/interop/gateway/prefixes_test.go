@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -123,5 +125,74 @@ func TestConflictWithdrawsRoutesOfSubnet(t *testing.T) {
 	f.addNetwork(2, testL3VNI+1)
 	if f.runFor(time.Second); r.countRouted("") != 0 {
 		t.Errorf("the exported routes are %v, expected none in an L3 VNI", r.exported)
+	}
+}
+
+// findExternalRoutes returns the routes of the longest match of address, by VTEP.
+func (f *fixture) findExternalRoutes(address string) map[fabric.RouterID]*vrf.ExternalRoute {
+	f.runFor(time.Second)
+	routes := map[fabric.RouterID]*vrf.ExternalRoute{}
+	_, records := f.networks.FindMatch(1, netip.MustParseAddr(address), 32)
+	for _, record := range records {
+		route := record.Value.(*vrf.ExternalRoute)
+		routes[route.VTEP] = route
+	}
+	return routes
+}
+
+// pathAttributes are those that order the paths of a prefix.
+type pathAttributes struct{ localPreference, med, mobility uint32 }
+
+func (path pathAttributes) encodeAdvertisement(route testRoute) []byte {
+	attributes := []byte{bgp.FlagTransitive, byte(bgp.AttributeOrigin), 1, 0, bgp.FlagTransitive, byte(bgp.AttributeASPath), 0}
+	attributes = binary.BigEndian.AppendUint32(append(attributes, bgp.FlagOptional, byte(bgp.AttributeMED), 4), path.med)
+	attributes = binary.BigEndian.AppendUint32(append(attributes, bgp.FlagTransitive, byte(bgp.AttributeLocalPreference), 4), path.localPreference)
+	attributes = bgp.AppendExtendedCommunities(attributes, append(route.communities, bgp.NewExtendedCommunity(bgp.KindMobility, uint64(path.mobility)))...)
+	return bgp.AppendReach(nil, bgp.FamilyEVPN, fabric.IPv4(route.vtep).Addr().AsSlice(), route.AppendTo(nil), attributes)
+}
+
+func TestPrefixPreferenceFollowsPathAttributes(t *testing.T) {
+	f := newFixture(t, 1)
+	r := f.reflectors[0]
+	f.addNetwork(1, testL3VNI)
+	r.connect(lowVTEP, false)
+	r.connect(highVTEP, false)
+	// Each step replaces both routes. expectedOrder compares the preference of lowVTEP with that of highVTEP.
+	for _, step := range []struct {
+		low, high     pathAttributes
+		expectedOrder int
+	}{
+		{pathAttributes{localPreference: 200, med: 50}, pathAttributes{localPreference: 100, mobility: 9}, 1},
+		{pathAttributes{localPreference: 1<<32 - 2}, pathAttributes{localPreference: 1<<32 - 1, med: 1<<32 - 1}, -1},
+		{pathAttributes{localPreference: 100, med: 10}, pathAttributes{localPreference: 100, med: 20, mobility: 9}, 1},
+		{pathAttributes{localPreference: 100}, pathAttributes{localPreference: 100, mobility: 9}, 0},
+	} {
+		r.receive(lowVTEP, step.low.encodeAdvertisement(newPrefixRoute(lowVTEP, testMAC)))
+		r.receive(highVTEP, step.high.encodeAdvertisement(newPrefixRoute(highVTEP, testMAC+1)))
+		routes := f.findExternalRoutes("198.51.100.1")
+		if len(routes) != 2 || cmp.Compare(routes[lowVTEP].Preference, routes[highVTEP].Preference) != step.expectedOrder {
+			t.Errorf("with %+v the routes are %+v and %+v", step, routes[lowVTEP], routes[highVTEP])
+		}
+	}
+}
+
+func TestEachPrefixOfUpdateKeepsItsGatewayIP(t *testing.T) {
+	f := newFixture(t, 1)
+	r := f.reflectors[0]
+	f.addNetwork(1, testL3VNI)
+	r.connect(lowVTEP, false)
+	first, second := newPrefixRoute(lowVTEP, testMAC), newPrefixRoute(lowVTEP, testMAC)
+	// With a gateway IP the label may be zero, and the route target then selects the L3 VNI.
+	second.IP, second.Label = netip.MustParseAddr("203.0.113.0"), 0
+	for _, gateways := range [][2]string{{"10.0.0.5", "10.0.0.6"}, {"0.0.0.0", "10.0.0.7"}} {
+		first.Gateway, second.Gateway = netip.MustParseAddr(gateways[0]), netip.MustParseAddr(gateways[1])
+		attributes := bgp.AppendExtendedCommunities(bgp.AppendInternalAttributes(nil), first.communities...)
+		r.receive(lowVTEP, bgp.AppendReach(nil, bgp.FamilyEVPN, fabric.IPv4(lowVTEP).Addr().AsSlice(), second.AppendTo(first.AppendTo(nil)), attributes))
+		for _, sent := range []testRoute{first, second} {
+			route := f.findExternalRoutes(sent.IP.String())[lowVTEP]
+			if route == nil || route.VNI != testL3VNI || cmp.Or(route.GatewayIP, netip.IPv4Unspecified()) != sent.Gateway {
+				t.Errorf("the route of %v is %+v, expected the gateway IP %v in testL3VNI", sent.IP, route, sent.Gateway)
+			}
+		}
 	}
 }
