@@ -183,6 +183,9 @@ const (
 	WaitForVM        Operation[WaitRequest, VMStatus]   = "/v1/vm/wait"
 )
 
+// ListOpenMigrations returns the VMs that are between BeginMigration and its end, which ListVMs omits.
+const ListOpenMigrations Operation[VMFilter, []DepartureRequest] = "/v1/vm/migration/list"
+
 // ListProbeTargets returns the IPs of a guest that no switch may know, also between BeginMigration and its end.
 const ListProbeTargets Operation[VMName, []ProbeTarget] = "/v1/vm/migration/targets"
 

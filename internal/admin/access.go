@@ -77,7 +77,7 @@ func isReadOnly(path string) bool {
 		string(api.ListAddresses), string(api.ListAddressPage), string(api.WatchAddresses), string(api.ListBindings), string(api.ListTenantSegments), string(api.ListChanges), string(api.ListElections),
 		string(api.ListBFDSessions), string(api.ListDuplicates), string(api.ListDepartures), string(api.TracePacket), string(api.SelectIngress), string(api.ListVMs),
 		string(api.ListPorts), string(api.ProbeGuest), string(api.ProbeSize), string(api.GetTraffic), string(api.WaitForVM),
-		string(api.ListNetworks), string(api.ListRoutes):
+		string(api.ListNetworks), string(api.ListRoutes), string(api.ListOpenMigrations):
 		return true
 	}
 	return false

@@ -66,6 +66,7 @@ func (agent *Agent) RegisterHandlers(server *admin.Server) {
 	admin.Handle(server, api.BeginMigration, agent.BeginMigration)
 	admin.Handle(server, api.CommitMigration, agent.CommitMigration)
 	admin.Handle(server, api.AbortMigration, agent.AbortMigration)
+	admin.Handle(server, api.ListOpenMigrations, diagnostics{agent}.listOpenMigrations)
 	admin.Handle(server, api.ListProbeTargets, agent.ListProbeTargets)
 	admin.Handle(server, api.WaitForVM, agent.WaitForVM)
 	admin.Handle(server, api.ListVMs, agent.ListVMs)

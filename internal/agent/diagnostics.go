@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/api"
@@ -49,6 +50,22 @@ func (agent diagnostics) listPorts(ctx context.Context, filter api.VMFilter) ([]
 	}
 	markDownPorts(agent.devices, list)
 	return list, err
+}
+
+// listOpenMigrations serves api.ListOpenMigrations, in the order of the racks, VNIs and MACs.
+func (agent diagnostics) listOpenMigrations(ctx context.Context, filter api.VMFilter) ([]api.DepartureRequest, error) {
+	return callOnLoop(agent.loop, func(fabric.Instant) ([]api.DepartureRequest, error) {
+		list := []api.DepartureRequest{}
+		for name, detached := range agent.detachments {
+			if detached.Offer != nil && filter.Matches(name) && admin.PermitsRack(ctx, name.Rack) && (filter.PortName == "" || filter.PortName == detached.Last.PortName) {
+				list = append(list, api.DepartureRequest{VMName: name, TargetRack: detached.Offer.Rack})
+			}
+		}
+		slices.SortFunc(list, func(left, right api.DepartureRequest) int {
+			return cmp.Or(cmp.Compare(left.Rack, right.Rack), cmp.Compare(left.VNI, right.VNI), cmp.Compare(left.MAC, right.MAC))
+		})
+		return list, nil
+	})
 }
 
 // markDownPorts sets IsDown and the carrier in list. It asks the kernel, so it must not run on the loop.
