@@ -65,8 +65,8 @@ func TestBurstOfOneTenantOrRackDelaysNoOther(t *testing.T) {
 		otherRack               fabric.RackID
 		minCount, maxCount      int
 	}{
-		// A tenant segment has its share, and five times the rate. That refills during the first two batches.
-		"one tenant segment in the same racks": {1, 10, 10, 5 * loggedBurstSize, 2 * burstBatchSize},
+		// A tenant segment has its share, and seven times the burst, and half of the common one.
+		"one tenant segment in the same racks": {1, 10, 10, 7 * loggedBurstSize, 9 * loggedBurstSize},
 		"one rack":                             {50, 1, 11, 0, loggedBurstSize + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -102,7 +102,7 @@ func TestEndedBurstIsOfferedDuringAnother(t *testing.T) {
 			}
 		}
 	}
-	f.send(f.first, newBurstBatch(0, shortVNI, 1, 1), newBurstBatch(1, shortVNI, 1, 1))
+	f.send(f.first, newBurstBatch(0, shortVNI, 1, 1), newBurstBatch(1, shortVNI, 1, 1), newBurstBatch(2, shortVNI, 1, 1))
 	for batchIndex := range burstBatchCount {
 		f.send(f.first, newBurstBatch(batchIndex, longVNI, 1, 1))
 		f.RunFor(batchInterval)

@@ -81,7 +81,7 @@ func TestCursorBehindTheLogGetsAnOffer(t *testing.T) {
 
 func TestLogOutlastsItsSizeWhileAReplayIsCheaperThanTheTable(t *testing.T) {
 	const logSize, tableSize = 16, 400
-	for missedCount, isReplayed := range map[int]bool{4 * logSize: true, tableSize / 2: false} {
+	for missedCount, isReplayed := range map[int]bool{3 * logSize: true, tableSize / 2: false} {
 		f, initial, missed := newFixture(t), newUpdate(), newUpdate()
 		f.reflector.parameters.LogSize = logSize
 		for index := range tableSize {
@@ -96,5 +96,29 @@ func TestLogOutlastsItsSizeWhileAReplayIsCheaperThanTheTable(t *testing.T) {
 		if offered := f.resumeSecondSwitch(cursor); (len(offered) == 0) != isReplayed || slices.Equal(f.second.Addresses, missed.Records) != isReplayed {
 			t.Errorf("after %d missed changes the switch received %d and the offers %v; expected a replay: %t", missedCount, len(f.second.Addresses), offered, isReplayed)
 		}
+	}
+}
+
+func TestOnlyAFewLongReplaysRunAtOnce(t *testing.T) {
+	const logSize, tableSize, sessionCount = 16, 400, 20
+	f, initial, missed := newFixture(t), newUpdate(), newUpdate()
+	f.reflector.parameters.LogSize = logSize
+	for index := range tableSize {
+		initial.Records = append(initial.Records, newAddress(1, index, 1, 1))
+	}
+	for index := range 2 * logSize {
+		missed.Records = append(missed.Records, newAddress(1, index, 1, 2))
+	}
+	f.send(f.first, initial)
+	cursor, replayCount := f.disconnectSecondSwitch(), 0
+	f.send(f.first, missed)
+	for range sessionCount {
+		if offered := f.resumeSecondSwitch(cursor); len(offered) == 0 {
+			replayCount++
+		}
+		f.Disconnect(f.second)
+	}
+	if replayCount < 8 || replayCount == sessionCount {
+		t.Errorf("%d of %d sessions got a replay, expected at least 8, and offers for the last", replayCount, sessionCount)
 	}
 }

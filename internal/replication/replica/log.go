@@ -16,7 +16,9 @@ const (
 	// Beyond LogSize it holds the changes of logRetention, up to maxLogFactor times LogSize and to the table's size over
 	// tableSizeDivisor. A longer replay would cost more than a reconciliation.
 	logRetention                   = time.Minute
-	maxLogFactor, tableSizeDivisor = 16, 4
+	maxLogFactor, tableSizeDivisor = 4, 4
+	// A replay is one step of the loop. So only longReplayBurst at once, and then longReplayRate a second, exceed LogSize.
+	longReplayRate, longReplayBurst = 2, 8
 	// maxRewindCount bounds the changes of one tenant segment that are tried against a peer's digests.
 	maxRewindCount = 1024
 )
@@ -30,6 +32,7 @@ type changeLog struct {
 	firstChunk uint64
 	// tableSize is the number of records of all tenant segments, as of the count sizedCount.
 	tableSize, sizedCount uint64
+	longReplays           fabric.TokenBucket
 	// rate counts the changes that switches are sent.
 	rate node.RateMeter
 }
@@ -56,6 +59,36 @@ type change struct {
 
 func (l *changeLog) get(index uint64) *change {
 	return &l.chunks[index/logChunkSize-l.firstChunk][index%logChunkSize]
+}
+
+// getRecentStart returns the index of the first of the latest LogSize changes.
+func (s *Server) getRecentStart() uint64 {
+	return s.log.count - min(s.log.count-s.log.first, uint64(s.config.Parameters.LogSize))
+}
+
+// getOldestCursor returns the lowest index from which the peer may be sent changes. A reflector is owed every change, and
+// each is looked up in a replay, so one of more than LogSize would stall the loop past a detection time.
+func (p *Peer) getOldestCursor() uint64 {
+	if p.isReflector {
+		return p.server.getRecentStart()
+	}
+	return p.server.log.first
+}
+
+// admitReplay reports whether a new session may continue from index.
+func (p *Peer) admitReplay(now fabric.Instant, index uint64) bool {
+	s := p.server
+	if index < p.getOldestCursor() || index > s.log.count {
+		return false
+	}
+	if index >= s.getRecentStart() {
+		return true
+	}
+	remainder, hasToken := s.log.longReplays.Take(now, longReplayRate, longReplayBurst)
+	if hasToken {
+		s.log.longReplays = remainder
+	}
+	return hasToken
 }
 
 // trimLog makes room for one change at fabric time now.

@@ -14,9 +14,9 @@ const (
 	quietTimeDivisor = 24
 	// The share of a tenant segment or rack in the rate and burst of creations is one over these.
 	segmentShareDivisor, rackShareDivisor = 8, 4
-	// The tenant segments beyond their share have tenantBurstFactor times the rate and burst, together. Unlike those of
-	// a cold start, their records cause few joins.
-	tenantBurstFactor = 5
+	// The tenant segments beyond their share have a burst of their own, tenantBurstFactor times as long as the common one. Its
+	// rate is no higher, because the cold start of a large tenant segment would slow down to that rate, and be streamed whole.
+	tenantBurstFactor = 7
 	// A rack that has exceeded its reserve counts as quiet again after at most reserveDebtFactor burst times. In a cold start
 	// the racks of a process take turns, and a shorter debt would log the first records of each turn.
 	reserveDebtFactor = 5
@@ -56,7 +56,7 @@ func chargeBucket(now fabric.Instant, bucket *fabric.TokenBucket, interval, burs
 }
 
 // admitCreation reports whether the new record of rack in segment is logged. A tenant segment beyond its share has
-// another bucket, and a rack beyond its share only the first half of the common one. So neither exhausts it for the others.
+// another bucket. After that, like a rack beyond its share, it gets only the first half of the common one, and cannot exhaust it for the others.
 func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack fabric.RackID, isBulk bool) bool {
 	u, parameters := &s.unlogged, s.config.Parameters
 	burstTime, maxDebt := parameters.CreationBurstTime, parameters.OfferQuietTime
@@ -74,9 +74,9 @@ func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack 
 	isRackBurst := !isTenantBurst && !chargeBucket(now, &buckets.share, rackShareDivisor*interval, burstTime, maxDebt)
 	switch {
 	case s.isOverloaded(now):
-	case isTenantBurst:
-		return chargeBucket(now, &u.tenantBursts, interval/tenantBurstFactor, burstTime, maxDebt)
-	case isRackBurst:
+	case isTenantBurst && chargeBucket(now, &u.tenantBursts, time.Second/time.Duration(parameters.CreationRate), tenantBurstFactor*burstTime, maxDebt):
+		return true
+	case isTenantBurst, isRackBurst:
 		return chargeBucket(now, &u.creations, interval, burstTime/2, min(maxDebt, burstTime/4))
 	}
 	if chargeBucket(now, &u.creations, interval, burstTime, maxDebt) {

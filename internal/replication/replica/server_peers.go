@@ -320,7 +320,7 @@ func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introd
 		}
 	}
 	p.sendUnproven(s.unproven.listSorted())
-	p.startStream(introduction.Cursor)
+	p.startStream(now, introduction.Cursor)
 	p.flush(!p.isOfferPremature())
 	return nil
 }

@@ -22,13 +22,13 @@ type stream struct {
 }
 
 // startStream continues from cursor if the log still has it.
-func (p *Peer) startStream(cursor wire.Cursor) {
+func (p *Peer) startStream(now fabric.Instant, cursor wire.Cursor) {
 	s, st := p.server, &p.stream
-	if cursor.Incarnation != s.incarnation || cursor.Index < s.log.first || cursor.Index > s.log.count || cursor.OfferedCount > s.unlogged.count {
+	if cursor.Incarnation != s.incarnation || cursor.OfferedCount > s.unlogged.count || !p.admitReplay(now, cursor.Index) {
 		s.Counters.Reconciliations++
 		if cursor = (wire.Cursor{Index: s.log.count}); !s.Tracker.HasRecovered() {
 			// The changes since the start do not wait for the offers.
-			cursor.Index = s.log.first
+			cursor.Index = s.getRecentStart()
 		}
 	}
 	st.index, st.eagerIndex, st.offeredCount, st.replayEnd = cursor.Index, cursor.Index, cursor.OfferedCount, s.log.count
@@ -36,7 +36,7 @@ func (p *Peer) startStream(cursor wire.Cursor) {
 
 // validateCursor turns the changes that the log has lost into an offer of every tenant segment.
 func (p *Peer) validateCursor() {
-	if s, st := p.server, &p.stream; st.index < s.log.first {
+	if s, st := p.server, &p.stream; st.index < p.getOldestCursor() {
 		s.Counters.Overflows++
 		st.index, st.eagerIndex, st.offeredCount = s.log.count, s.log.count, 0
 	}
@@ -104,7 +104,7 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	if p.isReflector && st.offeredCount != 0 && now.Sub(st.pendingSince) < maxDelay && (!isDue || p.postponeOffers()) {
 		p.flushWithoutOffers()
 	} else if p.isOfferPremature() {
-		p.flush(isDue && !s.isLoading() && (s.unlogged.count > 1 || s.log.first > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
+		p.flush(isDue && !s.isLoading() && (s.unlogged.count > 1 || s.getRecentStart() > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
 	} else if p.flush(isDue || st.offeredCount == 0); !isStandby && !p.isReflector {
 		p.offerQuietSegments()
 	}
