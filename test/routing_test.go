@@ -206,11 +206,11 @@ func TestNetworksWithEqualAddressesAreIsolated(t *testing.T) {
 	nodes.addSubnet("red", 100, 1, "")
 	expectOnlyClient(redClient, blueClient)
 
-	// A rack without a reachable switch would not hear of the next change.
+	// An unreachable switch would not hear of the next change.
 	nodes.killNode("switch1")
 	nodes.killNode("switch2")
 	nodes.waitForOutput("show status"+atReflector, "reachable_switches: 0")
 	nodes.expectCommand("network delete red"+atReflector, 0, "")
-	nodes.expectCommand("network add-subnet blue --vni 100 --gateway 10.0.1.1/24"+atReflector, 1, "rack 2 has VMs of VNI 100 and no reachable switch")
+	nodes.expectCommand("network add-subnet blue --vni 100 --gateway 10.0.1.1/24"+atReflector, 1, "is unreachable, and may still route VNI 100 in its former network")
 	nodes.addSubnet("blue", 100, 1, "--force")
 }
