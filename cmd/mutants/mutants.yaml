@@ -630,3 +630,8 @@
   new: "_ = keys"
   focus: on_demand
   violation: final_mismatches
+- name: lookup-needs-no-coverage
+  file: internal/replication/replica/client_lookups.go
+  old: "if !c.isCovered(l.answered) {"
+  new: "if l.answered == 0 {"
+  test: internal/lab/sim TestLookupAwaitsBothSidesOfAPartition

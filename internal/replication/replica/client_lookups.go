@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 
@@ -44,16 +42,16 @@ type lookup struct {
 	record                fabric.Address
 	contributors, holders feedMask
 	// answered has the feeds whose answer counts for the coverage, and asked those that need no further request.
-	asked, answered feedMask
-	isQueued        bool
+	asked, answered      feedMask
+	isQueued, isResolved bool
 }
 
 func (l *lookup) hasRecord() bool { return l.contributors != 0 }
 
+// listPending returns the lookups in the order of their start. The next resolution invalidates the result.
 func (partial *partialTable) listPending() []*lookup {
-	return slices.SortedFunc(maps.Values(partial.pending), func(left, right *lookup) int {
-		return cmp.Or(cmp.Compare(left.key.mac, right.key.mac), bytes.Compare(left.key.ip[:], right.key.ip[:]))
-	})
+	partial.started = slices.DeleteFunc(partial.started, func(l *lookup) bool { return l.isResolved })
+	return partial.started
 }
 
 // lookups is a Client's state of its partial imports.
@@ -84,7 +82,7 @@ func (c *Client) startLookup(imported *Import, key lookupKey) *lookup {
 	l := imported.partial.pending[key]
 	if l == nil {
 		l = &lookup{imported: imported, key: key}
-		imported.partial.pending[key] = l
+		imported.partial.pending[key], imported.partial.started = l, append(imported.partial.started, l)
 		c.lookups.enqueue(l)
 	}
 	return l
@@ -330,6 +328,12 @@ func (f *Feed) sendLookups() {
 func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
 	imported, partial := l.imported, l.imported.partial
 	delete(partial.pending, l.key)
+	l.isResolved = true
+	if len(partial.pending) == 0 {
+		partial.started = nil
+	} else if len(partial.started) > 2*len(partial.pending) {
+		partial.listPending()
+	}
 	// A record that has lost is requested again, in case a tombstone only hides it.
 	l.asked &^= l.contributors &^ l.holders
 	for _, f := range c.feeds {

@@ -34,6 +34,8 @@ type partialTable struct {
 	// ips holds the IPs whose records the table keeps. The value is true for a resolved one.
 	ips     map[fabric.IP]bool
 	pending map[lookupKey]*lookup
+	// started has the values of pending, among resolved ones.
+	started []*lookup
 	hosting hostingRacks
 	// hasInherited means that the table has been whole, and still has keys that nothing has looked up.
 	hasInherited bool

@@ -50,9 +50,11 @@ type change struct {
 	// isMeshOnly means that switches get an Offer instead.
 	isMeshOnly bool
 	// mayAddRack is false if another live address of the tenant segment is known to be in the rack.
-	mayAddRack  bool
-	appliedAt   fabric.Timestamp
-	digestDelta uint64
+	mayAddRack bool
+	// isInSomeFilter means that Server.filteredKeys had the address when it changed.
+	isInSomeFilter bool
+	appliedAt      fabric.Timestamp
+	digestDelta    uint64
 	// previousCount is the tenant segment's changeCount before this change.
 	previousCount uint64
 }

@@ -96,6 +96,7 @@ type Server struct {
 	hasWaitingJoins bool
 	urgent          []*Table
 	vacancies       vacancies
+	filteredKeys    keyCounts
 	chunk           chunk
 	output          changeBatch
 	receipts        wire.Receipts

@@ -8,61 +8,94 @@ import (
 // A switch that imports a tenant segment on demand gets only the changes that it would keep: those of the keys that it has asked
 // for or been answered with, those of its racks, those that give a rack its first address, and every binding.
 
-// keyFilter holds hashes of the MACs and IPv4 addresses of one such import. A collision costs one needless change.
-type keyFilter struct {
-	hashes map[uint32]struct{}
+// maxFilterSize bounds the memory of one filter to about 20 MB.
+const maxFilterSize = 1 << 20
+
+// keyHash stands for a MAC or an IPv4 address of one tenant segment. A collision costs one needless change.
+type keyHash uint32
+
+func hashMACKey(vni fabric.VNI, mac fabric.MAC) keyHash {
+	return keyHash((uint64(mac) + uint64(vni)*hashMultiplier) * hashMultiplier >> 32)
 }
 
-func hashFilterKey(value uint64) uint32 { return uint32(value * hashMultiplier >> 32) }
+func hashIPKey(vni fabric.VNI, ip fabric.IPv4) keyHash { return hashMACKey(vni, 1<<48|fabric.MAC(ip)) }
 
-func hashFilterIP(ip fabric.IPv4) uint32 { return hashFilterKey(1<<48 | uint64(ip)) }
+// keyCounts holds a positive count for each of its keys.
+type keyCounts map[keyHash]uint32
 
-func (filter *keyFilter) addKeys(keys *wire.Keys) {
-	for _, mac := range keys.MACs {
-		filter.hashes[hashFilterKey(uint64(mac))] = struct{}{}
-	}
-	for _, ip := range keys.IPs {
-		filter.hashes[hashFilterIP(ip.ToIPv4())] = struct{}{}
+func (counts keyCounts) contains(record *fabric.Address) bool {
+	return len(counts) > 0 && (counts[hashMACKey(record.VNI, record.MAC)] > 0 || record.IP != 0 && counts[hashIPKey(record.VNI, record.IP)] > 0)
+}
+
+// keyFilter holds the keys of one such import. Server.filteredKeys counts the filters that have each key, so that most changes
+// cost one lookup, and not a cache miss per switch. A key that enters a filter later is followed by an answer.
+type keyFilter struct{ keys keyCounts }
+
+func (s *Server) addFilteredKey(filter *keyFilter, key keyHash) {
+	if filter.keys[key] == 0 {
+		filter.keys[key] = 1
+		s.filteredKeys[key]++
 	}
 }
 
-func (filter *keyFilter) contains(record *fabric.Address) bool {
-	if _, hasMAC := filter.hashes[hashFilterKey(uint64(record.MAC))]; hasMAC || record.IP == 0 {
-		return hasMAC
+// deleteFilter makes the switch get every change of vni.
+func (p *Peer) deleteFilter(vni fabric.VNI) {
+	filter, counts := p.filters.Get(vni), p.server.filteredKeys
+	if filter == nil {
+		return
 	}
-	_, hasIP := filter.hashes[hashFilterIP(record.IP)]
-	return hasIP
+	for key := range filter.keys {
+		counts[key]--
+		if counts[key] == 0 {
+			delete(counts, key)
+		}
+	}
+	p.filters.Delete(vni)
+}
+
+// deleteFilters precedes the end of the session.
+func (p *Peer) deleteFilters() {
+	for _, vni := range p.filters.ListKeys() {
+		p.deleteFilter(vni)
+	}
 }
 
 // resetFilter starts an empty filter of vni if the switch imports on demand. An answer for every key must follow.
 func (p *Peer) resetFilter(vni fabric.VNI) {
-	if p.policy.IsOnDemand {
-		p.filters.Set(vni, &keyFilter{hashes: map[uint32]struct{}{}})
+	if !p.policy.IsOnDemand {
+		return
+	}
+	p.deleteFilter(vni)
+	p.filters.Set(vni, &keyFilter{keyCounts{}})
+	if p.server.filteredKeys == nil {
+		p.server.filteredKeys = keyCounts{}
 	}
 }
 
-// addToFilter follows a request for keys, or its answer found. An oversized filter is dropped, and the switch gets every change.
+// addToFilter follows a request for keys, or its answer found. It deletes an oversized filter.
 func (p *Peer) addToFilter(keys *wire.Keys, found *foundRecords) {
-	filter := p.filters.Get(keys.VNI)
+	s, vni, filter := p.server, keys.VNI, p.filters.Get(keys.VNI)
 	if filter == nil {
 		return
 	}
-	filter.addKeys(keys)
+	for _, mac := range keys.MACs {
+		s.addFilteredKey(filter, hashMACKey(vni, mac))
+	}
+	for _, ip := range keys.IPs {
+		s.addFilteredKey(filter, hashIPKey(vni, ip.ToIPv4()))
+	}
 	for _, records := range [...][]fabric.Address{found.addresses, found.owners} {
 		for index := range records {
-			filter.hashes[hashFilterKey(uint64(records[index].MAC))] = struct{}{}
+			s.addFilteredKey(filter, hashMACKey(vni, records[index].MAC))
 			if p.Racks.Contains(records[index].Rack) {
-				filter.hashes[hashFilterIP(records[index].IP)] = struct{}{}
+				s.addFilteredKey(filter, hashIPKey(vni, records[index].IP))
 			}
 		}
 	}
-	if len(filter.hashes) > maxFilterSize {
-		p.filters.Delete(keys.VNI)
+	if len(filter.keys) > maxFilterSize {
+		p.deleteFilter(vni)
 	}
 }
-
-// maxFilterSize bounds the memory of one filter to about 10 MB.
-const maxFilterSize = 1 << 20
 
 // isFilteredOut reports whether the switch, which subscribes to the tenant segment of entry, does not need it.
 func (p *Peer) isFilteredOut(entry *change) bool {
@@ -70,5 +103,5 @@ func (p *Peer) isFilteredOut(entry *change) bool {
 		return false
 	}
 	filter := p.filters.Get(entry.address.VNI)
-	return filter != nil && !p.Racks.Contains(entry.address.Rack) && !filter.contains(&entry.address)
+	return filter != nil && !p.Racks.Contains(entry.address.Rack) && (!entry.isInSomeFilter || !filter.keys.contains(&entry.address))
 }

@@ -130,6 +130,12 @@ func (p *Peer) SendFill(now fabric.Instant) (cost int) {
 	return cost
 }
 
+// isComparisonPremature reports whether the switch imports on demand, and its next answer would be a comparison with a table that is still loading.
+// Such an answer costs a lookup per key, and the offers after the load repeat it.
+func (p *Peer) isComparisonPremature() bool {
+	return p.policy.IsOnDemand && p.server.isLoading() && !p.HasJoins()
+}
+
 // needsPartialAnswer is false for a join in a scoped round, because a lookup could not follow before the recovery ends.
 func (p *Peer) needsPartialAnswer(request *transfer, isJoin bool) bool {
 	if p.selections[request.vni] != nil {
@@ -185,7 +191,7 @@ func (p *Peer) sendPartialAnswer(request *transfer) (cost int) {
 		selected.MergeBinding(&record)
 	}
 	p.flush(false)
-	p.addToFilter(&keys, &found)
+	p.addToFilter(&wire.Keys{VNI: request.vni}, &found)
 	racks := segment.ListHostingRacks()
 	p.transport.Send(&wire.HostingRacks{VNI: request.vni, Racks: racks})
 	for queue := []transfer{*request}; len(queue) > 0; {

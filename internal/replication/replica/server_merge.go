@@ -62,6 +62,7 @@ func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record
 	}
 	isNew := previous == fabric.NoRack && (isBulk || !record.IsWithdrawn())
 	added := change{address: *record, origin: origin, serial: number, digestDelta: segment.GetDigest() - digest, mayAddRack: segment.MayBeAloneInRack(record)}
+	added.isInSomeFilter = s.filteredKeys.contains(record)
 	if s.recordChange(now, segment, added, record.Rack, isNew, isBulk) {
 		s.applied.Add(now, record)
 	}

@@ -119,6 +119,7 @@ func (p *Peer) OpenSession(session Session) {
 
 // CloseSession keeps the cursor into a reflector's log, and its unmerged offers.
 func (p *Peer) CloseSession(now fabric.Instant) {
+	p.deleteFilters()
 	if p.closeSession(); !p.isReflector {
 		// A switch offers again in its next session.
 		p.pulls, p.queue, p.urgentQueue = nil, nil, nil
@@ -249,7 +250,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		return p.addTransfers(p.queueFills(now, message.Subscriptions))
 	case *wire.Unsubscribe:
 		for _, vni := range message.VNIs {
-			p.filters.Delete(vni)
+			p.deleteFilter(vni)
 			if segment := s.segments.Get(vni); segment != nil {
 				p.subscriptions.remove(segment.ordinal)
 			}

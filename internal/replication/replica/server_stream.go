@@ -366,7 +366,7 @@ func (p *Peer) selectRequests() *[]transfer {
 
 // CountRequests returns the number of requests of the highest priority that can be answered now.
 func (p *Peer) CountRequests(now fabric.Instant) int {
-	if p.server.IsRestoring() || p.burstAt != 0 && p.isBursting(now) {
+	if p.server.IsRestoring() || p.isComparisonPremature() || p.burstAt != 0 && p.isBursting(now) {
 		return 0
 	}
 	return len(*p.selectRequests())
