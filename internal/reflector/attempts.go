@@ -11,7 +11,7 @@ import (
 // advanceDialer connects to n, and returns the next deadline.
 func (c *connector) advanceDialer(now fabric.Instant, n *neighbor, gracePeriod bfd.GracePeriod) fabric.Instant {
 	r := c.reflector
-	attempt := peering.Attempt{Network: r.network, Self: r.config.RouterID, Peer: n.Address}
+	attempt := peering.Attempt{Network: r.network, Self: r.config.RouterID, Peer: n.Address, Authenticator: c.authenticator}
 	if n.connection != nil {
 		attempt.Connection = &n.connection.Peering
 	}
@@ -22,21 +22,29 @@ func (c *connector) advanceDialer(now fabric.Instant, n *neighbor, gracePeriod b
 }
 
 // receiveEcho handles the echoes by which a dialer tests a slow handshake, and reports whether payload is one.
-// A reply makes the dialer start again, so a reflector that is behind with its input sends none.
 func (c *connector) receiveEcho(now fabric.Instant, from fabric.Endpoint, payload []byte) bool {
 	r := c.reflector
 	var echo packet.Packet
 	if packet.Decode(payload, &echo) != nil {
 		return false
 	}
-	switch n, host := r.findNeighbor(echo.Sender), r.stall.Host; {
+	switch n := r.findNeighbor(echo.Sender); {
 	case echo.Kind == packet.KindEchoReply && n != nil && n.Address == from:
 		n.dialer.ReceiveEchoReply(now, echo.EchoToken)
 	case echo.Kind != packet.KindEchoRequest || !c.isKnownSource(from.IP):
 		return false
-	case !node.IsSaturated(host, now) && (host == nil || !host.HasUnreadInput()):
+	default:
 		reply := packet.Packet{Kind: packet.KindEchoReply, Sender: r.config.RouterID, EchoToken: echo.EchoToken}
+		if c.isBusy(now) {
+			reply.EchoToken |= peering.BusyFlag
+		}
 		r.network.Send(node.LivenessChannel, from, packet.Append(nil, &reply))
 	}
 	return true
+}
+
+// isBusy reports whether the next step of a dialer's handshake may be waiting in this process.
+func (c *connector) isBusy(now fabric.Instant) bool {
+	host := c.reflector.stall.Host
+	return node.IsSaturated(host, now) || host != nil && host.HasUnreadInput() || c.authenticator != nil && c.authenticator.HasQueuedHandshake()
 }

@@ -32,6 +32,8 @@ func (identity Identity) String() string {
 type Authenticator interface {
 	// GetIdentity is valid from the connection's first HandleStream.
 	GetIdentity(connection ConnectionID) (identity Identity, isAuthenticated bool)
+	// HasQueuedHandshake reports whether a handshake waits for this process, although its input has been read.
+	HasQueuedHandshake() bool
 }
 
 // CheckIdentity returns an error unless the peer of connection has proved that it is claimed.

@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/bfd"
+	"bilvane.example/evpn/internal/link/session"
 )
 
 // stuckNetwork completes no connection, and records the dials and the echo requests.
@@ -25,6 +26,8 @@ func (n *stuckNetwork) Dial(fabric.Endpoint) node.ConnectionID {
 }
 
 func (*stuckNetwork) Close(node.ConnectionID) {}
+
+func (*stuckNetwork) Write(node.ConnectionID, []byte) {}
 
 func (n *stuckNetwork) Send(_ node.Channel, _ fabric.Endpoint, datagram []byte) {
 	if request := new(packet.Packet); packet.Decode(datagram, request) == nil && request.Kind == packet.KindEchoRequest {
@@ -59,5 +62,62 @@ func TestAttemptRestartsOnlyIfEchoesAreFaster(t *testing.T) {
 		if !slices.Equal(network.dialedAt, test.expected) {
 			t.Errorf("%s: dialed at %d ms, expected %d ms", name, network.dialedAt, test.expected)
 		}
+	}
+}
+
+// testAuthenticator has completed the TLS handshake of every connection if it is true.
+type testAuthenticator bool
+
+func (a testAuthenticator) GetIdentity(node.ConnectionID) (node.Identity, bool) {
+	return node.Identity{}, bool(a)
+}
+
+func (testAuthenticator) HasQueuedHandshake() bool { return false }
+
+func TestTimeInBusyPeerRestartsNoHandshake(t *testing.T) {
+	t.Parallel()
+	const busyTime = time.Second
+	for name, test := range map[string]struct {
+		// losesEchoes replaces the busy replies by none. isAuthenticated ends the TLS handshake after busyTime.
+		losesEchoes, isAuthenticated bool
+		// expected is the time from the end of busyTime to the restart.
+		expected time.Duration
+	}{
+		"lossy path":                    {losesEchoes: true, expected: testInterval},
+		"busy peer, stalled stream":     {expected: testInterval},
+		"busy peer, TLS handshake ends": {isAuthenticated: true, expected: (stepIntervals + 2) * testInterval},
+	} {
+		var dialer Dialer
+		network := &stuckNetwork{now: fabric.Instant(time.Second)}
+		dialer.Advance(network.now, network, fabric.Endpoint{}, 0)
+		dialer.Finish(network.now, 1)
+		connection, busyUntil := New(session.Config{IsPassive: true}, network, 1, network.now), network.now.Add(busyTime)
+		for ; network.now < busyUntil.Add(time.Second); network.now = network.now.Add(testInterval) {
+			for _, token := range network.echoTokens {
+				if fabric.Instant(token) >= busyUntil {
+					dialer.ReceiveEchoReply(network.now, token)
+				} else if !test.losesEchoes {
+					dialer.ReceiveEchoReply(network.now, token|BusyFlag)
+				}
+			}
+			network.echoTokens = nil
+			attempt := Attempt{Network: network, Self: 1, Connection: &connection, Authenticator: testAuthenticator(test.isAuthenticated && network.now >= busyUntil)}
+			if dialer.WatchAttempt(network.now, attempt, testInterval, bfd.GracePeriod{}) != nil {
+				break
+			}
+		}
+		if delay := network.now.Sub(busyUntil); delay != test.expected {
+			t.Errorf("%s: restarted %v after the last busy or lost echo, expected %v", name, delay, test.expected)
+		}
+	}
+}
+
+func TestBusyRepliesAreNoLosses(t *testing.T) {
+	t.Parallel()
+	dialer := Dialer{monitor: attemptMonitor{testedSince: 1, requestedAt: 1000}}
+	dialer.ReceiveEchoReply(1000, 900|BusyFlag)
+	dialer.ReceiveEchoReply(1000, 100|BusyFlag)
+	if dialer.ReceiveEchoReply(1100, 1000); dialer.monitor.unansweredFor != 100 {
+		t.Errorf("unansweredFor is %v, expected the 100ns since the latest request with a busy reply", dialer.monitor.unansweredFor)
 	}
 }

@@ -44,6 +44,8 @@ type Layer struct {
 	plaintext     []byte
 	counters      api.TLSCounters
 	nextWarningAt fabric.Instant
+	// queuedCount is the number of calls of RefreshConfig that have not ended.
+	queuedCount int
 }
 
 // New returns a layer on network. The caller sets Machine before the first input. Each handshake
@@ -65,6 +67,9 @@ func (layer *Layer) GetIdentity(id node.ConnectionID) (node.Identity, bool) {
 	}
 	return node.Identity{}, false
 }
+
+// HasQueuedHandshake implements node.Authenticator.
+func (layer *Layer) HasQueuedHandshake() bool { return layer.queuedCount > 0 }
 
 func (layer *Layer) addStream(id node.ConnectionID, remote fabric.Endpoint, state streamState) {
 	layer.streams[id] = &stream{network: layer.Network, id: id, remote: net.TCPAddrFromAddrPort(remote.AddrPort()), state: state}
@@ -150,7 +155,9 @@ func (layer *Layer) HandleConnect(now fabric.Instant, id node.ConnectionID, remo
 
 // startHandshake runs the handshake of newSession once the settings are current.
 func (layer *Layer) startHandshake(now fabric.Instant, connection *stream, newSession func(net.Conn, *tls.Config) *tls.Conn) {
+	layer.queuedCount++
 	start := func(now fabric.Instant) {
+		layer.queuedCount--
 		if connection.state != stateRefreshing {
 			return
 		}

@@ -195,3 +195,18 @@ func BenchmarkRecord(b *testing.B) {
 		})
 	}
 }
+
+func TestHandshakeIsQueuedUntilRefreshEnds(t *testing.T) {
+	directory := t.TempDir()
+	client, server := newEndpoint(t, directory, directory, clientIdentity), newEndpoint(t, directory, directory, serverIdentity)
+	var finishRefresh func(fabric.Instant)
+	server.layer.RefreshConfig = func(onDone func(fabric.Instant)) { finishRefresh = onDone }
+	connect(client, server)
+	if transferBytes(client, server, maxRecordSize); !server.layer.HasQueuedHandshake() {
+		t.Fatal("no handshake is queued after the ClientHello")
+	}
+	server.layer.Close(testConnection)
+	if finishRefresh(0); server.layer.HasQueuedHandshake() {
+		t.Error("a handshake is queued after the refresh of a closed connection")
+	}
+}
