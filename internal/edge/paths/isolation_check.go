@@ -69,6 +69,17 @@ func (v *isolationCheck) countAnswer(r *Remote, sentAt fabric.Instant) {
 	v.reach, v.isRunning = min(v.reach, measured), v.isRunning && measured != links.ReachTwoThirds
 }
 
+// countHandshakes takes the reply to a hello for the answer of its witness. Most witnesses have no session, and their
+// echoes would need two round trips, which is longer than the isolation check waits.
+func (s *Selector) countHandshakes() {
+	v := &s.isolationCheck
+	for index := len(v.silent) - 1; index >= 0 && v.isRunning && s.Sealing != nil; index-- {
+		if witness := v.silent[index]; s.Sealing.GetHandshakeTime(witness.Endpoint) > v.startedAt {
+			v.countAnswer(witness, v.startedAt)
+		}
+	}
+}
+
 // isRetired reports whether every link of the switch has been removed, so that its silence means nothing.
 func (r *Remote) isRetired() bool { return len(r.racks) == 0 && r.Endpoint.Port != 0 }
 
@@ -113,6 +124,7 @@ func (s *Selector) advanceIsolationCheck(now fabric.Instant, gracePeriod bfd.Gra
 			v.backgroundDeadline = now.Add(s.DefaultRoundTrip + 2*interval + gracePeriod.Slack)
 		}
 	}
+	s.countHandshakes()
 	isDemoted := v.reach.IsMinority() || v.reach != links.ReachTwoThirds && !s.IsServing
 	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline && !gracePeriod.ShouldDefer(now, v.backgroundDeadline) || isDemoted && now.Sub(v.startedAt) >= BackgroundIntervals*interval {
 		v.backgroundDeadline = 0

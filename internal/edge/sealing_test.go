@@ -1,0 +1,40 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
+)
+
+// handshakeTime is a node.Sealing whose handshakes with all peers ended at one instant.
+type handshakeTime fabric.Instant
+
+func (handshakeTime) ReportPossibleRestart(fabric.Endpoint) {}
+
+func (endedAt handshakeTime) GetHandshakeTime(fabric.Endpoint) fabric.Instant {
+	return fabric.Instant(endedAt)
+}
+
+func TestHandshakeAnswersIsolationCheck(t *testing.T) {
+	for _, isDuringCheck := range []bool{false, true} {
+		f := newFixture(t)
+		var links []fabric.Attachment
+		for number := range uint8(3) {
+			witness := peeringtest.NewIdentity(6 + number)
+			links = append(links, fabric.Attachment{Rack: otherRack, Switch: witness.RouterID, Sequence: 1, Endpoint: witness.Address, State: fabric.LinkUp})
+		}
+		f.edge.device.Sealing = handshakeTime(f.Now)
+		f.send(&wire.Attachments{Records: links})
+		f.edge.paths.ReceiveControl(f.Now, nil, &packet.Packet{Kind: packet.KindEchoRequest, IsAlert: true})
+		if f.RunFor(50 * time.Millisecond); isDuringCheck {
+			f.edge.device.Sealing = handshakeTime(f.Now)
+		}
+		if f.RunFor(time.Second); f.edge.paths.GetReach().IsMinority() == isDuringCheck {
+			t.Errorf("handshakes during the isolation check: %t, but the reach is %d", isDuringCheck, f.edge.paths.GetReach())
+		}
+	}
+}
