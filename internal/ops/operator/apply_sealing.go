@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/client"
 )
 
-// sealingPause covers several attempts at each handshake, and the datagrams of the previous phase that are in flight.
-const sealingPause = 1500 * time.Millisecond
+// The pause between two phases covers several attempts at each handshake, and the datagrams of the previous phase that
+// are in flight. Each of its rounds ends when every node has answered, so one stall of any length shortens it by at most one round.
+const sealingRoundCount, sealingRoundTime = 3, 500 * time.Millisecond
 
 func (rollout *Rollout) changesSealing() bool {
 	return slices.ContainsFunc(rollout.Differences, func(difference *Difference) bool { return difference.changesSealing })
@@ -32,11 +34,23 @@ func (rollout *Rollout) stepSealing(ctx context.Context) error {
 	step := func(ctx context.Context, difference *Difference) error {
 		return rollout.installFile(ctx, difference, api.PhaseSeal)
 	}
-	if err := sleepFor(ctx, sealingPause); err != nil {
+	if err := rollout.waitForHandshakes(ctx); err != nil {
 		return err
 	}
 	if err := rollout.runSteps(ctx, []rolloutStep{{api.RoleReflector, step}, {api.RoleSwitch, step}, {api.RoleRack, step}}); err != nil {
 		return err
 	}
-	return sleepFor(ctx, sealingPause)
+	return rollout.waitForHandshakes(ctx)
+}
+
+func (rollout *Rollout) waitForHandshakes(ctx context.Context) error {
+	for range sealingRoundCount {
+		if err := sleepFor(ctx, sealingRoundTime); err != nil {
+			return err
+		}
+		if _, err := AskNodes(ctx, rollout.nodes.withTimeout(rollout.SettleTimeout), rollout.nodes.Nodes, (*client.Client).GetStatus); err != nil {
+			return err
+		}
+	}
+	return nil
 }
