@@ -67,7 +67,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| The first datagram for a restarted switch is lost | | `TestRestartedReceiverIsReachedWithoutSendingFirst` shows the loss in the layer; the simulator has no sealing |
+| The first datagram for a restarted switch is lost | `forwarding/cut_off_switch_loses_first_sealed_frame` | |
 | A guest loses frames in its TAP device or its egress queue | | only read |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
