@@ -34,6 +34,10 @@ Three modes are one too few. A node in `accept` cannot know whether a peer that 
 Sending both formats risks a duplicate. `prefer` is the step between, as in MongoDB's TLS modes. A secret needs no such step: a node that has two renews all its sessions
 with the higher, the idle ones too, before the older is dropped.
 
+The pause between two steps was 1.5 s of the operator's clock. A switch that was stopped for 2.2 s in `accept` had no session when its reflectors went to `prefer`, and they dropped
+6 datagrams. The pause is now three rounds of 500 ms, each of which ends when every node has answered. Four stops of 0.7 to 5 s, in different roles and steps, then dropped none.
+A peer that stalls for over 500 ms during a first handshake still loses the datagrams that wait for it.
+
 An inventory of 0.3 and a new one look alike, so the secret's number tells them apart. Secret 1 is created only with an authority, and `auto` requires sealing only if that exists.
 `--new-secret` starts at 2, so files alone never turn it on.
 
@@ -56,6 +60,12 @@ The lab had 160 switches in 4 sites, 150,000 VMs and five faults, on 4 cores.
 - The first guess was a real fault, but not the one in the numbers: a restarted switch cannot open the first datagram of an idle peer, however much later that comes.
 - The losses were the lab's. The layer sent its hello through the emulator from inside the emulator's `Send`, which reused the buffer of the datagram that was about to be held.
 - At 150 ms the first echo of each tunnel took two round trips, which is its timeout.
-- The 257 were final mismatches: a link was withdrawn for half a second during the final check, a second after a session's false detection. The cores were saturated. Its cause was not found.
+- The 257 were final mismatches: a link was withdrawn for half a second during the final check, a second after a session's false detection. The cores were saturated. That run's history was not kept. [The second look](sealed-false-detections.md) found two defects that fit.
+
+A switch without reflectors gets no attachment record, so it still loses one frame for a restarted peer: 10 and 12 of 20 switches did in `cut_off_switch_loses_first_sealed_frame`.
+The others had been among the witnesses of the restarted one. Two remedies were not built:
+
+- A handshake before each datagram for an idle peer, while there is no reflector. Every sparse flow and broadcast would take another round trip and three more datagrams throughout an outage.
+- Sending the datagram again when the peer's hello names it. The old process may have delivered it, and a replayed recording would ask for the same.
 
 Those runs used 3.2 to 3.3 cores sealed and 3.0 to 3.3 unsealed, but so near saturation that says little. The reference fabric has not been run sealed.
