@@ -10,6 +10,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A restarted node skips the far side of a partition | `join-waits-for-second-recovery` | |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
 | A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
+| A switch misses the links of a starting reflector | `switch-misses-links-of-starting-reflector` | |
 | A restarted switch takes an older location | | exemption 1 of the checker |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
 | The addresses of an expired rack return | | a [design limit](timeouts.md#the-view): no disk holds attachments |
