@@ -23,14 +23,47 @@ Each row is one run on AMD EPYC VMs that share their hardware. "Full" is `import
 | ebf3c145 | 76 of 5 | the same | 8.8M after 117 s | 62 switches took 3.3 cores, 23% of that to sort their pending lookups |
 | 6dea5484 | 48 of 4; 53 of 7 | 6,000; 10M; on demand; 1 | collapse | racks and reflectors were apart from their switches, so each machine sent 20,000 to 75,000 datagrams/s. A separate UDP probe lost up to 97%, with round trips of 7 s |
 | 119660ba | 56 of 8, a site on each | 6,000; 10M; on demand; 2 | collapse at 1.5M addresses | no loss and little stolen time. 125 switches filled 4 of 7 cores, and a reflector ran for 0.36 s and waited for 1.3 s of each second. Raising its priority afterwards did not end the collapse within 35 s |
+| 8ebbf1d6 | 53 of 8 | 6,000; 10M; on demand; 1 | 7.7M after 156 s, and slowing | with that priority from the start. Half of a reflector's sessions were suspended or down, and switches held under 10,000 addresses |
+| b5919745 | 55 of 8 | the same, in 8 waves | two reflectors never recovered in the third wave | 46% of their time went into replays of the log to returning peers |
+| 9afb7651 | 54 of 8, real delays | 6,000; 10M; on demand; 2, in 8 waves | one reflector stayed at 2.8M while the others had 6M | the same: 49% and 74% on two reflectors |
+
+## The whole target, once
+
+3b9c4e3e with the replay bound below; `import: on_demand`, two reflectors per site, 8 waves; 55 VMs of 8 cores, chosen from 60 by their stolen time.
+
+**It started only with help.** After the waves, both reflectors of one site were stuck below 10 million addresses. I stopped that site's switches for about 50 s by hand, and they caught up. The start took 636 s.
+
+**It did not carry the load.** Machines were 78% busy from the first second, with 2.5 million false detections, and a separate UDP probe lost 2%. Attachment updates took 18% of a reflector's time.
+The median move took 3.1 s. There were 341,385 missed deadlines, and no loop, duplicate, stale override, lost address or leak.
+
+The 7,495,435 `final_mismatches` are wrong answers by definition. The restarted reflector and switch never served again, which probably explains most. I did not trace them: the report keeps the earliest 20, which are next hops missing at the initial checkpoint, because the lab had not waited for every node to settle.
+
+This does not separate the product from the machines. Half of the target used 68 cores, and the whole 219, of which the tunnels' loss and the false detections caused an unknown part.
+
+## Real delays, a region's partition and two sites' outages
+
+b3f5af65 at half of the target, on demand, with one reflector per site, on 54 VMs. `site_rtt` and `region_rtt` were 0, and the network delayed the six regions by 20 to 150 ms. No wrong answer, and 11,745 late moves.
+
+| event | result |
+|---|---|
+| start | 66 s |
+| moves between faults | p50 about 120 ms, p99 about 260 ms |
+| a region of 8 sites is cut off for 6 s | moves of its last 3 s arrived up to about 2 s after the heal |
+| a site's nodes are killed for 5 s | its racks had traffic 15.3 s after the restart, against a target of 5 s. Half of its nodes served after 15.8 s, and the last after 16.7 s |
+| a site's machine loses power for 4 s | half after 24.9 s, and the last after 25.4 s |
+
+In both outages the site's reflector used a whole core throughout, beside three idle ones. The earliest late moves were in site 2 before any fault: it has 4% of the VMs, and had one machine in this run.
 
 ## What breaks when the dimensions grow together
 
 1. **Sessions times changes, on one thread.** A reflector with 94 switch sessions merges 250,000 addresses/s. With 375 it merges 45,000, misses its BFD deadlines, and each closed session then costs a whole attachment table and a synchronization.
    Nothing slows the racks enough meanwhile, so the overload sustains itself. Each dimension alone stays below that point.
-2. **Among 96 reflectors one is always slow.** A peer that keeps returning is never absent for `recovery_timeout`, so a starting reflector waits for it without end.
-3. **The skew concentrates.** With a Zipf exponent of 1.13 and a site affinity of 0.85, site 0 has 15% of all VMs on 2% of the switches. It is the tail of every start, and the first to saturate.
-4. **The lab's own barrier.** It waited until each node had been settled once, which 6,000 nodes on shared machines never are. On several hosts it now continues 10 s after each node is usable.
+2. **A replay was one step.** A returning peer got up to a million logged changes at once, each with a lookup in the table. That stall failed the other sessions' BFD, and each of them replayed in turn.
+   With a bound of 131,072 changes (db901319 has a stricter one), 94 of 96 reflectors came through the waves. That run also had better machines, so it is no clean comparison.
+   The other two then compared 100,000 tenant segments with each of 95 peers at once, lost their sessions again, and gained about 3,000 addresses a second.
+3. **Among 96 reflectors one is always slow.** A peer that keeps returning is never absent for `recovery_timeout`, so a starting reflector waits for it without end.
+4. **The skew concentrates.** With a Zipf exponent of 1.13 and a site affinity of 0.85, site 0 has 15% of all VMs on 2% of the switches. It is the tail of every start, and the first to saturate.
+5. **The lab's own barrier.** It waited until each node had been settled once, which 6,000 nodes on shared machines never are. On several hosts it now continues 10 s after each node is usable.
 
 ## Wrong guesses
 

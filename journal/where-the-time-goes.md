@@ -1,6 +1,6 @@
 # Where the time goes
 
-**This is half of the target, which is the largest size that has run.** `target-scale.md` has the runs of the whole.
+**This is half of the target, which is the largest size that has carried its load.** The whole target ran once, overloaded; its table is [at the end](#the-whole-target).
 
 One run at 119660ba of `scenarios/target.yaml` with 3,000 switches, 6,000 racks, 5 million addresses in 50,000 tenant segments, one reflector per site and `import: on_demand`. The 48 sites, 150 ms between regions, 5,000 changes a second and the faults are the target's.
 It ran on 53 AMD EPYC VMs with 7 cores in use, whose speed differs by up to a factor of two. Each held one site, and five more shared the three busiest sites. A separate UDP probe lost 0.03%.
@@ -55,3 +55,21 @@ Machines are idle for 65 to 78% of the long phases, so the remedy is in how the 
 2. **A recovering reflector serves its switches before it has caught up,** which took 41% of its time, and a starting switch waits for it. Either order could change.
 3. **One site's racks announce at about 30,000 addresses/s,** while the fabric takes 300,000. The cold start is as long as the fullest site's share.
 4. **Batching adds about 55 ms to the median move** between the first reflector and the last, beyond the 75 ms on the wire.
+
+## The whole target
+
+`target-scale.md` describes this run, which needed help to start, and its violations. Two reflectors per site, 55 VMs, and the sites announce in 8 waves. The limits are twice those above.
+
+| phase | 50% of machines | 90% | all | computing | sending | disk | idle | why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| start of 6,192 processes, and their sessions | 18.3 | 20.4 | 30.1 | 10 to 43% | 18 to 47% | 0 to 1% | 12 to 69% | not traced |
+| each of the first 7 waves | 0: no work | 9 to 14 | 33 to 61 | 26 to 43% | 21 to 32% | 0% | 24 to 53% | more work in the first two, which have the fullest sites; stolen time in the fifth |
+| the last wave | 23.8 | 25.3 | 80.7 | 37% | 26% | 0% | 36% | one rack process stayed unsettled |
+| reflectors hold every address | 0.0 | 0.1 | 186.2 | 39% | 29% | 0% | 30% | one site's reflectors kept losing their sessions |
+| synchronization | 0.7 | 10.2 | 11.3 | 17% | 20% | 0% | 62% | the same site |
+| **start, in all** | | | **636** | | | | | |
+| load | 88.9 | 90.7 | 91.3 | 42% | 36% | 0% | 21% | |
+| recovery of the reflector, and of the switch | | | unfinished after 73 and 67 | | | | | |
+| check of 2.6 GB of reduced logs | 52.2 | 54.7 | 55.8 | 16% | 8% | 0% | 75% | waiting for the first host |
+
+A move took 3,071 ms at the median and 25,486 at p99. By stage: 26 and 12,915 until the advertisement, 84 and 1,370 until the first reflector, and 671 and 24,121 until the last.
