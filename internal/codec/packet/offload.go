@@ -1,9 +1,6 @@
 package packet
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "encoding/binary"
 
 // A TAP device with offloads puts a virtio_net_hdr before each frame (Virtio 1.2, section 5.1.6): flags(1) GSO type(1)
 // header length(2) segment size(2) checksum start(2) checksum offset(2), in the host's byte order. One frame can then
@@ -22,39 +19,6 @@ const (
 	minSegmentSize   = 8
 	maxCoalescedSize = 65535
 )
-
-// sumWords returns the ones' complement sum (RFC 1071) of initial and the 16-bit words of data.
-func sumWords(initial uint32, data []byte) uint16 {
-	// The sum does not depend on the byte order, apart from a final swap.
-	var sum, carry uint64
-	for ; len(data) >= 64; data = data[64:] {
-		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data), 0)
-		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[8:]), carry)
-		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[16:]), carry)
-		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[24:]), carry)
-		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[32:]), carry)
-		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[40:]), carry)
-		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[48:]), carry)
-		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[56:]), carry)
-		sum, carry = bits.Add64(sum, 0, carry)
-		sum += carry
-	}
-	sum = sum>>32 + sum&0xffffffff
-	for ; len(data) >= 4; data = data[4:] {
-		sum += uint64(binary.LittleEndian.Uint32(data))
-	}
-	for index, value := range data {
-		sum += uint64(value) << (8 * index)
-	}
-	return foldSum(uint64(bits.ReverseBytes16(foldSum(sum))) + uint64(initial))
-}
-
-func foldSum(sum uint64) uint16 {
-	sum = sum>>32 + sum&0xffffffff
-	sum = sum>>16 + sum&0xffff
-	sum = sum>>16 + sum&0xffff
-	return uint16(sum>>16 + sum)
-}
 
 // tcpLayout holds the offsets of the headers and the payload in a frame.
 type tcpLayout struct {
