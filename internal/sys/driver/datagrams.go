@@ -20,6 +20,9 @@ const (
 	slotSize = 64<<10 + 64
 	// minPrefetchCount is the fewest datagrams whose cache misses are worth overlapping.
 	minPrefetchCount = 4
+	// maxBatchBytes keeps coalesced messages from moving a whole TCP window through one node at a time, while the
+	// others are idle and its acknowledgements wait (journal/tap-offload.md).
+	maxBatchBytes = 512 << 10
 )
 
 // socketAddress is struct sockaddr_in with the port as big-endian bytes.
@@ -71,6 +74,8 @@ type receiveBatch struct {
 	// delay is how long the last of them has waited, if hasArrivalTimes.
 	delay           time.Duration
 	hasArrivalTimes bool
+	// meanSize is that of the messages of the last read of the data socket.
+	meanSize int
 }
 
 func newReceiveBatch() (*receiveBatch, error) {
@@ -101,7 +106,11 @@ func (batch *receiveBatch) release() {
 func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatches int, deadline fabric.Instant) bool {
 	batch := driver.receiver
 	for index := 0; index < maxBatches && (index == 0 || Now() < deadline); index++ {
-		count, errno := transferMessages(unix.SYS_RECVMMSG, socket, batch.messages[:])
+		limit := receiveBatchSize
+		if socket == driver.dataFD && batch.meanSize > maxBatchBytes/receiveBatchSize {
+			limit, maxBatches = maxBatchBytes/batch.meanSize, 0
+		}
+		count, errno := transferMessages(unix.SYS_RECVMMSG, socket, batch.messages[:limit])
 		if errno == unix.EAGAIN {
 			return true
 		}
@@ -109,8 +118,10 @@ func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatc
 			driver.counters.receiveErrors.Add(1)
 			continue
 		}
-		driver.splitMessages(channel, count)
-		if count < receiveBatchSize {
+		if size := driver.splitMessages(channel, count); socket == driver.dataFD {
+			batch.meanSize = size / count
+		}
+		if count < limit {
 			return true
 		}
 		if socket == driver.dataFD {
@@ -121,7 +132,7 @@ func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatc
 }
 
 // splitMessages delivers the datagrams of the first count messages of the receive batch.
-func (driver *Driver) splitMessages(channel node.Channel, count int) {
+func (driver *Driver) splitMessages(channel node.Channel, count int) (totalSize int) {
 	batch, now, datagramCount := driver.receiver, Now(), 0
 	var arrivedAt int64
 	for index := range count {
@@ -130,7 +141,7 @@ func (driver *Driver) splitMessages(channel node.Channel, count int) {
 		message := &batch.messages[index]
 		data := batch.getSlot(index)[:message.length]
 		size, messageArrival := batch.options[index].parse(int(message.header.Controllen))
-		size = cmp.Or(size, len(data))
+		size, totalSize = cmp.Or(size, len(data)), totalSize+len(data)
 		message.attachOptions(batch.options[index][:])
 		for isFirst := true; isFirst || len(data) > 0; isFirst = false {
 			if datagramCount == len(batch.payloads) {
@@ -143,6 +154,7 @@ func (driver *Driver) splitMessages(channel node.Channel, count int) {
 		}
 	}
 	driver.deliverDatagrams(now, channel, datagramCount, arrivedAt)
+	return totalSize
 }
 
 func (driver *Driver) deliverDatagrams(now fabric.Instant, channel node.Channel, count int, arrivedAt int64) {
