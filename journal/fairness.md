@@ -27,8 +27,22 @@ A flood of 60-byte frames now delivers about 20% fewer than in 0.3, on 4 shared 
 | no shedding | 195 to 219 |
 | 64 reads per poll instead of 256 | 186 to 216 |
 
-So shedding is not most of it. The TAP `write` is 85% of the receiving process in 0.3, and 80% now. The sending one takes 0.8 cores instead of 0.7, presumably for the checksums that the kernel
-used to compute, and the rest is unexplained. Coalescing UDP segments for the `write` (Linux 6.2) is the untried remedy.
+From those I concluded that shedding is not most of it, and suspected the checksums. Both were wrong. Eight alternating runs of 2 s:
+
+| build | median, kpps | range | cores of the receiving rack process |
+|---|---|---|---|
+| 0.3 | 227 | 221-249 | 0.96 |
+| offload and shedding | 201 | 173-226 | 0.87 |
+| the same without the device's offloads | 188 | 178-221 | |
+| the same with 64 reads per poll | 188 | 164-196 | |
+| no shedding | 217 | 193-250 | 0.94 |
+| none of the three | 215 | 207-233 | |
+
+A frame costs the receiving process about the same in each build, 4.2 to 4.3 µs, and 78% of that is the TAP `write`. It delivers fewer because it runs less. Two flooding senders and four
+nodes share four cores, so the nodes before it presumably wait for a core for longer than its queue of 8 ms lasts. In 0.3 that queue held 400 ms. So about two thirds of the loss is the price of the short queue.
+
+- A longer queue while a flood is alone would regain that. It was not built: the flood would only lose 40% instead of 45%, and another tenant's first frame would wait behind it.
+- Coalescing UDP datagrams for the `write` (Linux 6.2) could more than regain it. It was not built either: a packet socket in a guest, such as a DHCP client's, would see one frame for several datagrams.
 
 ## Egress rate
 

@@ -26,7 +26,18 @@ With warm caches, per frame of 1,404 bytes: a coalesced UDP send and receive tak
 
 The last column is a process's CPU time over the frames of one stream. The sending rack process spends 28% in `sendmmsg`, 21% in TAP calls (over half of it writing ACKs, which
 runs the guest's TCP), 9% on checksums, and 25% on the rules of a port, which run for each segment. On 4 cores no process is saturated: six processes share them, and each
-is 50 to 70% busy. So the next gains are cores, then the port's rules once per 64 KB frame, a vector checksum, and an AES-GCM with VAES, which Go's lacks.
+is 50 to 70% busy. So the next gains are cores, then the port's rules once per 64 KB frame, and an AES-GCM with VAES, which Go's lacks.
+
+No process is saturated because the stream is limited by its window. `ss` showed the guest's whole send buffer of 4 MB in flight, at a round trip of 3 ms, and each process
+ran only 2,000 times a second. One `recvmmsg` took up to 2 MB, and acknowledgements waited behind it in each node.
+
+| one stream, 11 alternating runs of 2 s on a busy host | median, Gbit/s | range | of kernel VXLAN (13.4) |
+|---|---|---|---|
+| before | 5.9 | 5.2-6.3 | 0.44 |
+| checksums with AVX2 | 6.2 | 4.9-6.4 | 0.46 |
+| also at most 512 KB per read | 6.6 | 4.9-7.0 | 0.49 |
+
+The ranges overlap, but an earlier series of six had the same total: 5.6 and 6.5. Fixed reads of 4 and 12 messages gave 6.1 and 6.4 against 5.7. The target of 0.6 is missed.
 
 ## Details
 
