@@ -43,6 +43,8 @@ type SubnetStatus struct {
 type CreateNetworkRequest struct {
 	Name string     `json:"name"`
 	VNI  fabric.VNI `json:"vni"`
+	// IsForced is as in AddSubnetRequest.
+	IsForced bool `json:"force,omitempty"`
 }
 
 // NetworkName selects a network.

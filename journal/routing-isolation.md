@@ -26,6 +26,9 @@ Carrying the subnet's version in a migration misses a plain attach and the libvi
 
 So the reflector requires the removal at every switch. One has it if it has been reachable for 1 s, or was so in a complete mesh until 1 s after the removal. A restarted reflector has no such history, and refuses for every unreachable switch.
 
+The same holds for an L3 VNI, in which a cut-off switch would send the former network's packets to a border router. A network's tombstone has no value, so `delete` also writes
+the tombstone of a subnet with that VNI. That changes no format.
+
 ## A sender without a record
 
 A cut-off switch routes only for sources in its table. Seeds 191 and 842 of `--focus dense --routing` count the drops as `isolated_drops`. In 842, switch-3 restarts, completes its tables at 21.9 s without three VMs of rack 2,
@@ -41,8 +44,7 @@ For that the rack could report since when it has had VMs in the VNI. It is not b
 
 ## What remains
 
-- Two sides of a partition can give one unused VNI to different networks. Each routes by its own definition until it hears of the other.
-- The tombstone of a network has no L3 VNI, so `create` cannot tell that it reuses one. A cut-off switch would send the former network's packets to a border router in that VNI.
+Two sides of a partition can give one unused VNI to different networks. Each routes by its own definition until it hears of the other.
 
 ## Where the tag is
 

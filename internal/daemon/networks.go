@@ -32,7 +32,7 @@ func (process *process) handleNetworkQueries(machine router) {
 
 func (process *process) handleNetworkChanges(machine *reflector.Reflector) {
 	admin.Handle(process.admin, api.CreateNetwork, func(ctx context.Context, request api.CreateNetworkRequest) (api.Network, error) {
-		return process.changeNetwork(ctx, machine, request.Name, false, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
+		return process.changeNetwork(ctx, machine, request.Name, request.IsForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
 			return table.PlanNetwork(at, &vrf.Network{Name: request.Name, VNI: request.VNI}, rand.Uint64)
 		})
 	})

@@ -30,7 +30,7 @@ type NetworkChange struct {
 	askedAt fabric.Instant
 }
 
-// NewNetworkChange returns a change that its first Advance applies. isForced is api.AddSubnetRequest.IsForced.
+// NewNetworkChange returns a change that its first Advance applies. isForced is the IsForced of its request.
 func (r *Reflector) NewNetworkChange(plan NetworkPlan, isForced bool) *NetworkChange {
 	return &NetworkChange{service: &r.networks, plan: plan, isForced: isForced}
 }
@@ -49,6 +49,7 @@ func (change *NetworkChange) Advance(now fabric.Instant) error {
 		if err != nil || record == nil {
 			return err
 		}
+		service.releaseL3VNI(record)
 		service.applyRecord(record, false)
 		change.Record, change.position, change.ackID = record, r.disk.GetNetworkPosition(), service.lastAckID+1
 	}

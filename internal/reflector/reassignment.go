@@ -10,7 +10,7 @@ import (
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
-// A switch that has missed the removal of a subnet routes its VNI in the former network, for any VM that moves into its racks.
+// A switch that has missed the removal of a subnet or a network routes its VNI in the former network, for any VM that moves into its racks.
 // So no other network gets the VNI until every switch has the removal (journal/routing-isolation.md).
 
 // reassignmentDelay is the time in which a record reaches a reachable switch and its racks, or that switch becomes unreachable.
@@ -48,11 +48,22 @@ func (service *networkService) noteReachability(now fabric.Instant, previous []f
 	}
 }
 
+// releaseL3VNI precedes the merge of record. The tombstone of a network has no L3 VNI, so that of a subnet records its release.
+func (service *networkService) releaseL3VNI(record *vrf.Record) {
+	if network, isNetwork := service.table.GetValue(record.Key).(*vrf.Network); isNetwork && record.IsWithdrawn() {
+		key := vrf.GetSubnetKey(vrf.NetworkID(record.Owner), network.VNI)
+		service.applyRecord(service.table.MakeSuccessor(fabric.Timestamp(record.Sequence), key, nil), true)
+	}
+}
+
 // checkReassignment keeps a VNI from a new network while a switch may still route it in its former one.
 func (change *NetworkChange) checkReassignment(now fabric.Instant, record *vrf.Record) error {
 	service, vni := change.service, fabric.VNI(record.Index)
-	if record.Kind != vrf.KindSubnet || record.IsWithdrawn() || service.table.GetValue(record.Key) != nil {
+	if record.IsWithdrawn() || service.table.GetValue(record.Key) != nil {
 		return nil
+	}
+	if network, isNetwork := record.Value.(*vrf.Network); isNetwork {
+		vni = network.VNI
 	}
 	releasedAt, at := service.table.GetReleaseTime(vni, vrf.NetworkID(record.Owner)), service.reflector.clock.Read(now)
 	if releasedAt == 0 {

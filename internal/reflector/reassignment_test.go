@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -31,16 +32,45 @@ func newReleaseFixture() *fixture {
 	return f
 }
 
-// reassignSubnet returns the result of giving reassignedVNI to red, after the time for one commit.
-func (f *fixture) reassignSubnet(isForced bool) error {
-	change := f.reflector.NewNetworkChange(func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-		return table.PlanSubnet(at, "red", reassignedVNI, &vrf.Subnet{Gateways: []netip.Prefix{netip.MustParsePrefix("10.0.2.1/24")}})
-	}, isForced)
+// applyChange returns the result of plan, after the time for one commit.
+func (f *fixture) applyChange(isForced bool, plan NetworkPlan) error {
+	change := f.reflector.NewNetworkChange(plan, isForced)
 	if err := change.Advance(f.Now); change.Record == nil {
 		return err
 	}
 	f.RunFor(time.Second)
 	return change.Advance(f.Now)
+}
+
+// reassignSubnet gives reassignedVNI to red.
+func (f *fixture) reassignSubnet(isForced bool) error {
+	return f.applyChange(isForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
+		return table.PlanSubnet(at, "red", reassignedVNI, &vrf.Subnet{Gateways: []netip.Prefix{netip.MustParsePrefix("10.0.2.1/24")}})
+	})
+}
+
+func TestL3VNIRequiresRemovalAtEverySwitch(t *testing.T) {
+	f := newReleaseFixture()
+	f.Disconnect(f.second)
+	if err := f.applyChange(false, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
+		return table.PlanNetworkDeletion(at, "blue")
+	}); err != nil {
+		t.Fatal(err)
+	}
+	f.RunFor(5 * time.Second)
+	for index, step := range []struct {
+		vni      fabric.VNI
+		isForced bool
+		expected error
+	}{{9001, false, vrf.ErrConflict}, {reassignedVNI, false, vrf.ErrConflict}, {9003, false, nil}, {9001, true, nil}} {
+		id := vrf.NetworkID(10 + index)
+		err := f.applyChange(step.isForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
+			return table.PlanNetwork(at, &vrf.Network{Name: fmt.Sprint("green-", index), VNI: step.vni}, func() uint64 { return uint64(id) })
+		})
+		if owner := f.reflector.GetNetworks().FindL3Network(step.vni); !errors.Is(err, step.expected) || (owner == id) != (err == nil) {
+			t.Errorf("the creation with %+v returned %v, and the VNI is in network %v", step, err, owner)
+		}
+	}
 }
 
 func TestReassignmentRequiresRemovalAtEverySwitch(t *testing.T) {

@@ -74,6 +74,10 @@ func addRequiredVNIFlag(command *cobra.Command, vni *fabric.VNI, usage string) {
 	requireFlags(command, "vni")
 }
 
+func addForceFlag(command *cobra.Command, isForced *bool) {
+	command.Flags().BoolVar(isForced, "force", false, "take a VNI that was another network's, although a switch is unreachable; safe only if that switch is off")
+}
+
 func newCreateNetworkCommand(options *queryOptions) *cobra.Command {
 	var request api.CreateNetworkRequest
 	command := options.withRouters(&cobra.Command{
@@ -84,6 +88,7 @@ func newCreateNetworkCommand(options *queryOptions) *cobra.Command {
 		return changeNetwork(command, options, nodes, request.Name, client.Bind(api.CreateNetwork, request), fmt.Sprintf("Network %s has the L3 VNI %d.", request.Name, request.VNI))
 	})
 	addRequiredVNIFlag(command, &request.VNI, "the L3 VNI: a `number` that no tenant segment has")
+	addForceFlag(command, &request.IsForced)
 	return command
 }
 
@@ -109,7 +114,7 @@ func newAddSubnetCommand(options *queryOptions) *cobra.Command {
 	flags.StringSliceVar(&gateways, "gateway", nil, "the gateway's IPv4 and IPv6 `addresses`, each with the length of its prefix")
 	flags.BoolVar(&request.HasDHCP, "dhcp", false, "lease each VM its --ips, and send router advertisements")
 	flags.StringSliceVar(&servers, "dns", nil, "the `addresses` of the DNS servers in a lease")
-	flags.BoolVar(&request.IsForced, "force", false, "take a VNI that was another network's, although a switch is unreachable; safe only if that switch is off")
+	addForceFlag(command, &request.IsForced)
 	requireFlags(command, "gateway")
 	return command
 }

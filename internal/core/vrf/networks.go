@@ -43,16 +43,21 @@ func (table *Table) ListSubnets(id NetworkID) []*Record {
 // ListClaimants returns each live network that has vni as its L3 VNI, and then each that has it as a subnet.
 func (table *Table) ListClaimants(vni fabric.VNI) (ids []NetworkID) {
 	for _, record := range slices.Concat(table.byL3VNI[vni], table.subnetsByVNI[vni]) {
-		if id := NetworkID(record.Owner); !record.IsWithdrawn() && table.GetNetwork(id) != nil {
-			ids = append(ids, id)
+		if table.isClaim(record) {
+			ids = append(ids, NetworkID(record.Owner))
 		}
 	}
 	return ids
 }
 
+// isClaim reports whether record, a network or a subnet, is live and belongs to a live network.
+func (table *Table) isClaim(record *Record) bool {
+	return !record.IsWithdrawn() && table.GetNetwork(NetworkID(record.Owner)) != nil
+}
+
 // FindL3Network returns the only network that claims vni, if it does so as its L3 VNI, and else zero.
 func (table *Table) FindL3Network(vni fabric.VNI) NetworkID {
-	if records := table.byL3VNI[vni]; len(records) == 1 && (table.subnetsByVNI[vni] == nil || len(table.ListClaimants(vni)) == 1) {
+	if records := table.byL3VNI[vni]; len(records) == 1 && !slices.ContainsFunc(table.subnetsByVNI[vni], table.isClaim) {
 		return NetworkID(records[0].Owner)
 	}
 	return 0
