@@ -15,8 +15,8 @@ const (
 	pacingInterval     = 25 * time.Millisecond
 	// One overdue link may have failed. More than one in overdueShare means congestion.
 	overdueShare = 64
-	// With one unit of budget per vmsPerBudgetUnit VMs, a saturated host announces them all in about 35 s.
-	vmsPerBudgetUnit = 40
+	// With one unit of budget per vmsPerBudgetUnit VMs, a saturated host announces them all in about 50 s.
+	vmsPerBudgetUnit = 56
 )
 
 // pacer is the congestion control of bulk announcing: additive increase, multiplicative decrease.

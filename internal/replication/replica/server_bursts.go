@@ -20,6 +20,8 @@ const (
 	// A rack that has exceeded its reserve counts as quiet again after at most reserveDebtFactor burst times. In a cold start
 	// the racks of a process take turns, and a shorter debt would log the first records of each turn.
 	reserveDebtFactor = 5
+	// burstSlackFactor converts the slack of BFD into that of a burst. Offers before its end would slow it down several times.
+	burstSlackFactor = 3
 )
 
 // unloggedChanges counts the new records that came too fast for the log.
@@ -28,6 +30,8 @@ type unloggedChanges struct {
 	count uint64
 	// meshOfferedCount is the result of getMeshOfferedCount at startedAt.
 	meshOfferedCount uint64
+	// slack is the last value of SetSlack.
+	slack time.Duration
 	// removedOriginCount is the highest unloggedRange.count of a reflector that has left the mesh.
 	removedOriginCount uint64
 	// A burst lasts from startedAt until getQuietTime after latestAt.
@@ -103,7 +107,18 @@ func (s *Server) recordUnlogged(now fabric.Instant, segment *serverSegment, isBu
 
 // getQuietTime returns the time without an unlogged change that ends the burst. A long one has longer gaps, and costs more to repeat.
 func (s *Server) getQuietTime() time.Duration {
-	return max(s.config.Parameters.OfferQuietTime, s.unlogged.latestAt.Sub(s.unlogged.startedAt)/quietTimeDivisor)
+	return max(s.config.Parameters.OfferQuietTime, s.unlogged.latestAt.Sub(s.unlogged.startedAt)/quietTimeDivisor) + s.getBurstSlack()
+}
+
+// SetSlack records the extra detection time of an overloaded host, whose stalls look like gaps in a burst.
+func (s *Server) SetSlack(slack time.Duration) { s.unlogged.slack = slack }
+
+// getBurstSlack returns zero unless the latest burst is of the whole fabric, and the host is overloaded.
+func (s *Server) getBurstSlack() time.Duration {
+	if u := &s.unlogged; u.overloadedAt != 0 && u.overloadedAt >= u.startedAt {
+		return burstSlackFactor * u.slack
+	}
+	return 0
 }
 
 func (s *Server) isInBurst(now fabric.Instant) bool {
@@ -113,7 +128,7 @@ func (s *Server) isInBurst(now fabric.Instant) bool {
 
 // isOverloaded reports whether the whole fabric creates addresses too fast, as in a cold start.
 func (s *Server) isOverloaded(now fabric.Instant) bool {
-	return s.unlogged.overloadedAt != 0 && now.Sub(s.unlogged.overloadedAt) < s.config.Parameters.OfferQuietTime
+	return s.unlogged.overloadedAt != 0 && now.Sub(s.unlogged.overloadedAt) < s.config.Parameters.OfferQuietTime+s.getBurstSlack()
 }
 
 // offerQuietSegments offers the tenant segments whose own burst has ended while that of another goes on. In a

@@ -101,11 +101,13 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 		quietTime, maxDelay = 4*quietTime, 2*maxDelay
 	}
 	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.pendingSince) >= maxDelay
-	if p.isReflector && st.offeredCount != 0 && now.Sub(st.pendingSince) < maxDelay && (!isDue || p.postponeOffers()) {
+	// A peer that the log has passed is offered everything at once, unless a burst that overloads the host goes on.
+	isRepairDue := st.offeredCount == 0 && (s.getBurstSlack() == 0 || !s.isInBurst(now))
+	if p.isReflector && !isRepairDue && now.Sub(st.pendingSince) < maxDelay && (!isDue || p.postponeOffers()) {
 		p.flushWithoutOffers()
 	} else if p.isOfferPremature() {
 		p.flush(isDue && !s.isLoading() && (s.unlogged.count > 1 || s.getRecentStart() > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
-	} else if p.flush(isDue || st.offeredCount == 0); !isStandby && !p.isReflector {
+	} else if p.flush(isDue || isRepairDue); !isStandby && !p.isReflector {
 		p.offerQuietSegments()
 	}
 }
