@@ -30,9 +30,10 @@ The reference fabric usually passes that point before it saturates.
 | The switches' lists are merged as a tree | R × S | S log R |
 | Other sites' clocks are sampled R/16 times less often | 48 requests a second per reflector, and 2,400 while the peers start | 8 and 400 |
 | A feed's pause per switch, and the rate at which input is batched, scale with R/24 | with 16 active switches, a flush every 12 ms | every 42 ms |
-| On a saturated host, the least bulk step is a 40th of the process's VMs | 90 VMs a second | about 35 s for any process |
+| On a saturated host, the least bulk step is a 56th of the process's VMs | 90 VMs a second | about 50 s for any process |
 | A rack that exceeds its reserve of logged creations stays charged for 15 s instead of 3 | the first 6 records of each turn were logged | |
 | A fabric-wide burst defers its offers for up to 2 minutes instead of 1 | see the first run below | |
+| On an overloaded host such a burst ends only after a further 3 × the slack of BFD, and a peer that the log has passed waits for that end | see the fifth and sixth runs | |
 
 The columns are counted from the code. The changes were timed only in groups, because the full size needs a whole machine.
 
@@ -46,6 +47,20 @@ One run each on an idle guest with 32 cores. A constant least step was tried fir
 | × 2, regions of 150 ms | 96 | 1.69 million after 62 s. The three racks of 20,000 VMs then crawled at 800 a second while the switches pulled: 1.74 million after 125 s |
 | × 4 | 96 | worse: the switches began to pull after 40 s, and 1.28 million had arrived after 125 s |
 | × 1, regions of 150 ms | 48 | started in 41 s. 17.1 cores without faults; move p50 121 ms, p99 133 |
+| all but the last change, a 40th of the VMs, on a noisier host (56 s of steal time per run) | 96 | the switches began to pull 35 s into the announcing: 1.66 million after 125 s |
+| the same, regions of 150 ms | 96 | they began after 20 s: 1.01 million after 125 s |
+| the same, with the scenario's faults | 48 | started in 72 s. 24.9 cores, no wrong answer, 1 late withdrawal (678 ms), 4,428 false detections; those listed were of tunnels |
+| all changes | 96 | no early pull: 1.74 million after 62 s. Then the switches pulled, and the last 55,000 made almost no progress until the run was stopped at 140 s |
+| all changes, regions of 150 ms | 48 | started in 47 s. 18.1 cores in 12 s without faults; move p50 121 ms, p99 133 |
+| all changes, the reference fabric without load | 24 | started in 37 s, against 33 s with the first build. 6.9 cores, against 6.5 |
+
+The builds also differ by other features, so no row isolates a change. That a stall ended the burst early was inferred from the switches' CPU time, and not traced.
+
+## What is open
+
+**96 reflectors do not start on 32 cores.** A merge costs about 5 µs of a reflector's process, spread over the table, the store, the collector and the sockets, so 173 million take about 45 s of 20 cores. With 18 s for the sessions
+and 20 s for the switches' tables, 90 s needs a start without any tail. The 55,000 that remain match the three racks of 20,000 VMs, which get the same turn as their process's small racks and so finish last. Why they
+stop, and do not merely slow down, while the switches pull is not known. The next steps are a turn in proportion to a rack's backlog, and the counters of those racks' switches in that phase.
 
 ## Wrong guesses
 
