@@ -46,6 +46,8 @@ A reply to a hello shows a two-way path as an echo does, so it now counts as the
 
 ## What remains
 
+Two runs of the original scenario with both fixes had no false detection and no violation. Other runs had these:
+
 - A switch that waits 100 ms for a core loses its links, if the run queue is short by the time that the rack process reads it. One run had 15 such detections. No datagram had waited for a handshake.
 - The first use of a tunnel can fail it. Both cases that were traced had no reply to their hello after 175 ms, and in one the sender had itself been 73 ms late.
   The lab makes that likelier than a network would. Its delay is above the layer, so the request waits for half a round trip and a wake-up before its hello even starts.

@@ -37,7 +37,8 @@ ran only 2,000 times a second. One `recvmmsg` took up to 2 MB, and acknowledgeme
 | checksums with AVX2 | 6.2 | 4.9-6.4 | 0.46 |
 | also at most 512 KB per read | 6.6 | 4.9-7.0 | 0.49 |
 
-The ranges overlap, but an earlier series of six had the same total: 5.6 and 6.5. Fixed reads of 4 and 12 messages gave 6.1 and 6.4 against 5.7. The target of 0.6 is missed.
+The ranges overlap, but an earlier series of six had the same total: 5.6 and 6.5. Fixed reads of 4 and 12 messages gave 6.1 and 6.4 against 5.7.
+Three later runs of the whole benchmark gave 6.4 (6.3-7.0) against the kernel's 14.3, or 0.45. So the gain is within the variation between series, and the target of 0.6 is missed.
 
 ## Details
 
