@@ -13,9 +13,20 @@ import (
 // lagging. After a stall that reflector starts with its old record, and replaces it once BFD has tested its sessions.
 const probationIntervals = 10
 
+// maxRecoveryProbation bounds that time for a reflector that recovers beside a serving one. Its bulk input delays its
+// detections by up to a second, during which its record would keep a failed switch in use.
+const maxRecoveryProbation = 10 * time.Second
+
+// isOnProbation reports whether the record of the reflector p may be outdated although its session does not lag.
+func (t *topology) isOnProbation(now fabric.Instant, p *peer) bool {
+	age := now.Sub(p.EstablishedAt)
+	return age < probationIntervals*t.reflector.config.BFDInterval ||
+		age < maxRecoveryProbation && p.hasStatus && !p.status.IsServing && t.reflector.recovery.isServing
+}
+
 // updateLag follows the lag monitor of the session with p.
 func (t *topology) updateLag(now fabric.Instant, p *peer) {
-	isLagging := p.IsLagging() || p.neighbor != nil && now.Sub(p.EstablishedAt) < probationIntervals*t.reflector.config.BFDInterval
+	isLagging := p.IsLagging() || p.neighbor != nil && t.isOnProbation(now, p)
 	if isOverdue := p.neighbor == nil && p.IsOverdue(now); isOverdue != p.isOverdue {
 		p.isOverdue, t.isLocalStale = isOverdue, true
 	}
