@@ -90,9 +90,11 @@ The full-size run of `overload.yaml` there precedes [the cached join of historie
 
 **What it costs.** Eight labs ran at once on one idle guest, each on 3 cores, with two seeds. `recovery_s`:
 
-| scenario | with the throttle | without |
-|---|---|---|
-| `evacuation-collapse.yaml` | 7.4, 8.2 | 6.0, 6.0 |
-| `reflector-outage-backlog.yaml` | 9.8, 9.9; 1 late failover | 7.0, 11.7; 6 late failovers and a late broadcast |
+| scenario | no throttle | factors 0.8, 1.02, 1.15, twice | **0.85, 1.06, 1.3** |
+|---|---|---|---|
+| `evacuation-collapse.yaml` | 6.0, 6.0 | 7.4, 8.2; 7.5, 5.8 | 5.1, 5.2 |
+| `reflector-outage-backlog.yaml` | 7.0, 11.7; 6 late failovers and a late broadcast | 9.8, 9.9; 11.3, 11.2; 5 late failovers | 7.3, 7.8; only late moves |
 
-At full size `overload.yaml` has 38 late broadcasts instead of 3,316. Those that were read in a smaller run may follow from late moves: no ingress floods to a rack whose only VM of the tenant segment waits for admission. That is not confirmed.
+The chosen factors have not run at full size.
+
+With the slower ones, `overload.yaml` has 38 late broadcasts instead of 3,316. Those that were read in a smaller run may follow from late moves: no ingress floods to a rack whose only VM of the tenant segment waits for admission. That is not confirmed.

@@ -33,7 +33,7 @@ page tables. So a merge needs about 0.35 µs with its two repeats, or 2.1 cores.
 
 ## At full size
 
-One run each, on 32-core guests that ran nothing else. None alternated with d932909. The rates ran the first 32 s of `scenarios/capacity.yaml`, with five of its faults.
+One run each, on 32-core guests that ran nothing else. None alternated with d932909. A rate is `scenarios/capacity.yaml`, for its first 32 s and five faults unless stated. All had the slower factors of the throttle, or none.
 
 | scenario | changes | move p50 / p99, ms | cores | violations |
 |---|---|---|---|---|
@@ -43,14 +43,19 @@ One run each, on 32-core guests that ran nothing else. None alternated with d932
 | `evacuation.yaml` | all | 191 / 356 | 19.4 | 1 late withdrawal |
 | `overload.yaml` | all | 11,690 / 47,065 | 25.1 | 670,315 late moves, 38 late broadcasts; caught up 38 s after the surge |
 | `tenant-burst.yaml` | all | 1,664 / 11,241 | 24.7 | 64,309 late moves, 47 late broadcasts, and a backlog at the end |
+| **6,000 moves/s, 60 s and all eight faults** | all, and the probation below | 251 / 422 | 26.9 | **none**; the longest move took 939 ms |
+| 7,500 moves/s | the same | 339 / 3,285 | 29.1 | 14,703 late moves, 1 late withdrawal |
+| `evacuation.yaml` | the same | 199 / 376 | 20.1 | **none** |
 
 **10,000 moves/s are not reached.** The fabric carries about 6,000, a sixth of the roofline, and during the overload it applied about 7,000 distinct changes a second by estimate. What stands in the way:
 
 - **CPU time.** At 6,000 moves/s the switches take 15.6 cores, the reflectors 6.8 and the rack processes 3.3, and no part of a profile but the merges exceeds a tenth.
-- **The tail is a restart.** A switch that is killed while a reflector of its site recovers was withdrawn after 893 and 981 ms, once before and once after the fix below. The recovering reflector probably lists it for too long, which is not traced.
+- **The tail is a restart.** A switch that is killed while a reflector of its site recovers was withdrawn after 893 and 981 ms. A recovering reflector reads bulk input on 200 sessions, so it detects late, and its record keeps the switch reachable.
+  Serving reflectors now count that record as late, as they do for a new session. The same withdrawals then took 335 and 236 ms, and 722 ms at 7,500 moves/s.
   An empty reflector takes 7.7 s at 6,000 moves/s.
 - **A burst is as expensive as moves.** 20,000 creations a second in a tenant segment that all 1,500 switches import are 30 million merges a second, five times what one machine does. Streaming them saturates it, and other tenants' moves then wait for seconds,
   which they did not in the simulator while such a burst was deferred. The claim that such records are cheap was not measured before, and this run does not support it.
+  `creation-burst.yaml`, with 200 switches on 12 cores, also saturates them: `create_ms` has a p99 of 2.4 s, and of 3.5 s if it lasts 3 s.
 
 ## What failed
 

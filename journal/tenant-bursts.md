@@ -54,3 +54,5 @@ The log is also sized by time: a minute, in chunks, so that growing copies nothi
 - A bucket of five times the *rate* streamed the whole cold start of `large-segment-joins.yaml`, which took 44 s instead of 17. Streaming slowed the racks to 23,000 addresses a second, just below it. The bucket is now seven times as deep, at the common rate.
 - A log of a million changes sustained a collapse on a cluster with 6,000 switches. A replay is one step of the loop and looks each change up, so one returning reflector stalled the loop, every session failed, and each replayed in turn.
   Reflectors now get at most 65,536 changes as before, and switches 262,144 at a limited rate. A replay in bounded steps was not built: markers and answers rely on one flush sending every logged change.
+
+The cold start of `large-segment-joins.yaml` then took 28 s on 4 cores, beside three other labs, against 15 to 19 s at d932909 in other runs. `log-overflow.yaml` had no violation, and recovered in 0.4 and 0.8 s.

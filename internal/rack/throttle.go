@@ -18,7 +18,7 @@ const (
 	// above the longest pause of a feed. The run queue alone is no target, because other work may keep it long.
 	throttledReturnTime = 250 * time.Millisecond
 	// The rate is multiplied by one of these: when most changes return late to a saturated host, when that is only saturated, and otherwise.
-	congestedFactor, saturatedFactor, idleFactor = 0.8, 1.02, 1.15
+	congestedFactor, saturatedFactor, idleFactor = 0.85, 1.06, 1.3
 	// minThrottleRate is in changes a second. A process with fewer is never throttled.
 	minThrottleRate = 100
 	// throttleBurstTime is the time whose tokens one Advance may spend.

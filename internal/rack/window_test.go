@@ -228,7 +228,7 @@ func TestThrottleFindsTheRateAtWhichChangesReturnInTime(t *testing.T) {
 		}
 	}
 	for index := range 100 {
-		if runInterval(true); index >= 60 && (rate < 0.75*capacity || rate > 1.2*capacity) {
+		if runInterval(true); index >= 60 && (rate < congestedFactor*capacity || rate > idleFactor*capacity) {
 			t.Fatalf("after %d intervals the rate is %.0f, expected about %d", index, rate, capacity)
 		}
 	}
