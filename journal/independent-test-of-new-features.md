@@ -37,3 +37,5 @@ Nearly all of these lie between two features.
 | `watch` under faults, agents' certificates, port names, large inventories as CRLF, UTF-16 or JSON | | the repeat by name |
 
 The CNI plug-in left nothing behind after concurrent, repeated, refused or killed calls. The libvirt hook's calls were replayed through the API. Routing with third-party switches was not tested.
+
+The switch now asks for the attachments again at a first status that is serving, which removes the `final_mismatches` of that scenario from all 30 timing streams. It costs one more exchange of digests per session.

@@ -73,3 +73,17 @@ Seed 9101, on four saturated cores, counted 25 `stale_overrides` and 2 `lost_add
 At 0195e3b, 8 of 10,000 `dense` seeds have a wrong answer. Each also has one at 9b0f4c1, and none was traced: `lost_addresses` 110000964, 110004647, 110007074; `stale_overrides` 110005236, 110008121, 110008239; `isolated_advertisements` 110000325, 110000499.
 
 The README's rate is that of 9b0f4c1 and 0195e3b together, 22 in 30,000.
+
+## At c604eac
+
+| campaign | result |
+|---|---|
+| 4,000 default seeds from 531,000,000 | no wrong answer; 2 with late moves |
+| 2,000 dense seeds from 530,000,000 | 1 wrong answer; 63 with missed deadlines only (3.2%) |
+| 10,000 seeds of `TestLifecycleModel` from 7,300,000 | 2 fail |
+
+None is traced, and no fix was attempted.
+
+- Dense seed 530001983 is `open/reflector-serves-without-copy-of-restarted-peer`. Dense seed 2096, from another run, is `open/deleted-address-returns-at-restarted-switch`. Both shrunk scenarios also fail at addb8939.
+- Lifecycle seeds 7305073 and 7305439 both activate a port on a read-only disk, and then restart its process. In the first the port ends `superseded` although its guest runs; in the second a reflector goes back to that rack after a later move. They were not run at an earlier commit.
+- `--focus on_demand --routing --seed 7700161` had `final_mismatches`, and passes at a later commit without a known fix.
