@@ -54,6 +54,19 @@ b3f5af65 at half of the target, on demand, with one reflector per site, on 54 VM
 
 In both outages the site's reflector used a whole core throughout, beside three idle ones. The earliest late moves were in site 2 before any fault: it has 4% of the VMs, and had one machine in this run.
 
+## Half of the target again, on worse machines
+
+The run of `where-the-time-goes.md` did not repeat on another 53 VMs. With busy loops, 13 of the 56 on offer lost over 5% of their time, against 4 of 60 in the run of the whole target.
+
+| commit, in this order | result |
+|---|---|
+| 21cfb5b9 | start 125 s; move p50 333 ms and p99 38 s; 182,631 missed deadlines; 336,015 false detections. The empty reflector and the restarted switch never served again. 2,603,030 `final_mismatches`, not traced, and no other wrong answer |
+| 119660ba, which had started in 86 s | not started after 273 s |
+
+So the machines explain at least part of the difference, and a regression is neither shown nor excluded. The lesson is the margin: a few slow machines among 53 turn a p99 of 0.4 s into one of 38 s, although 57% of all cores were idle.
+
+All runs of this entry took about 710 core-hours.
+
 ## What breaks when the dimensions grow together
 
 1. **Sessions times changes, on one thread.** A reflector with 94 switch sessions merges 250,000 addresses/s. With 375 it merges 45,000, misses its BFD deadlines, and each closed session then costs a whole attachment table and a synchronization.

@@ -4,7 +4,7 @@
 
 One run at 119660ba of `scenarios/target.yaml` with 3,000 switches, 6,000 racks, 5 million addresses in 50,000 tenant segments, one reflector per site and `import: on_demand`. The 48 sites, 150 ms between regions, 5,000 changes a second and the faults are the target's.
 It ran on 53 AMD EPYC VMs with 7 cores in use, whose speed differs by up to a factor of two. Each held one site, and five more shared the three busiest sites. A separate UDP probe lost 0.03%.
-There was no wrong answer, and 5,665 late moves. Every example of those is of one restarted switch.
+There was no wrong answer, and 5,665 late moves. The examples that I read are all of one restarted switch. A repetition on worse machines failed: see `target-scale.md`.
 
 ## Phases
 
