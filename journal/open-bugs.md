@@ -11,6 +11,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
 | A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | A reflector serves without a copy that is in reach; a deleted address returns after the loss of both disks | `reflector-serves-without-copy-of-restarted-peer`, `deleted-address-returns-at-restarted-switch` | |
+| A migrant's frame passes a switch twice | | blackbox seed 9409, whose timing a seed does not fix |
 | A restart on a read-only disk | | lifecycle seeds 7305073 and 7305439. That model has no expected failures |
 | A restarted switch takes an older location | | exemption 1 of the checker |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
