@@ -15,3 +15,19 @@
 - Steal time covers the whole run (startup, load, check). It was higher for 0.3 in pairs 8101 and 8102, so those pairs do not show a latency gain. In pair 8103, with similar steal time, 2a5b6d1 is slower.
 - 2a5b6d1 uses more memory in every pair: switch +9 to 10%, reflector +10 to 22%.
 - Seed 8102 at 2a5b6d1 has 3 late_moves although move_ms max is 933 ms. The cause was not examined; the violation examples were not kept.
+
+## At 6,000 moves/s
+
+`scenarios/capacity.yaml` with that rate, in the same way. **No run passed,** so the one clean run of `input-batching.md` did not repeat.
+
+| seed | commit | violations | false detections | cold start s | move_ms p50 / p99 / max | move_during_resync_ms p99 | move_blackout_ms p99 | withdrawal_ms max | outage_ms max | resync_s max | median RSS MB, switch / reflector | cores | steal s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 8201 | 0.3 | no verdict: timeout at 280 s (load ended at 245 s) | - | - | - | - | - | - | - | - | - | - | 1681 |
+| 8201 | 2a5b6d1 | 154573: **final_mismatches 8994**, late_moves 145523, late_failovers 32, late_broadcasts 20, late_withdrawals 4 | 3161 | 88.8 | 543.02 / 4570.97 / 42525.05 | 5397.60 | 1122.62 | 1709.82 | 1996.91 | 42.80 | 62.81 / 260.12 | 28.6 | 587 |
+| 8202 | 0.3 | 19892: late_moves 19889, late_withdrawals 3 | 109 | 37.3 | 320.37 / 3691.27 / 32465.04 | 4143.39 | 440.74 | 1448.01 | 135.25 | 30.12 | 56.57 / 206.31 | 28.3 | 6 |
+| 8202 | 2a5b6d1 | 835: late_moves 834, late_withdrawals 1 | 230 | 45.8 | 276.73 / 526.62 / 1597.07 | 648.05 | 268.80 | 551.33 | 191.97 | 10.77 | 62.00 / 248.44 | 27.7 | 31 |
+| 8203 | 0.3 | 1957: late_moves 1956, late_withdrawals 1 | 33 | 32.3 | 232.26 / 486.75 / 20802.22 | 549.50 | 299.73 | 891.90 | 140.36 | 19.35 | 56.52 / 205.47 | 28.4 | 1 |
+| 8203 | 2a5b6d1 | 3: late_moves 2, late_withdrawals 1 | 269 | 38.7 | 274.56 / 565.45 / 1037.30 | 612.07 | 326.08 | 653.28 | 124.22 | 12.44 | 62.20 / 247.09 | 28.0 | 1 |
+
+- Seed 8201 at 2a5b6d1 is the only run with wrong answers. First example: "final_mismatches at 65.0000 s: switch-0 does not use rack 1321 via switch-684". Its reflector resync took 42.8 s, so it ended at about the final checkpoint. An unfinished backlog is plausible but not verified; no history was kept.
+- In pairs 8202 and 8203 (little steal time) 2a5b6d1 has far fewer violations, and a lower move_ms max, withdrawal_ms max and resync_s max. It has more false detections, a cold start 20 to 23% longer, and more memory (switch +10%, reflector +20%).
