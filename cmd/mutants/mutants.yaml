@@ -241,8 +241,8 @@
   explore: TestSmall/leave
 - name: overflow-is-not-offered
   file: internal/replication/replica/server_stream.go
-  old: "st.index, st.eagerIndex, st.offeredCount = s.log.count, s.log.count, 0"
-  new: "st.index, st.eagerIndex = s.log.count, s.log.count"
+  old: "stream.index, stream.eagerIndex, stream.offeredCount = s.log.count, s.log.count, 0"
+  new: "stream.index, stream.eagerIndex = s.log.count, s.log.count"
   explore: TestSmall/overflow
 - name: receipt-covers-later-changes
   file: internal/replication/replica/server_relays.go
@@ -607,8 +607,8 @@
   test: internal/replication/replica TestRecordThatARackHasDeniedDoesNotReturnFromACurrentTable
 - name: denial-waits-for-no-switch
   file: internal/replication/replica/server_unverified.go
-  old: "len(s.denied) == 0 || !s.hasMeshHeardSwitches()"
-  new: "len(s.denied) == 0"
+  old: "len(unverified.denied) == 0 || !unverified.server.retention.hasMeshHeardSwitches()"
+  new: "len(unverified.denied) == 0"
   test: internal/replication/replica TestHolderLearnsOfARacksDenialOnceEverySwitchIsHeard
 
 # Partial tables
@@ -626,7 +626,7 @@
   violation: final_mismatches
 - name: filter-omits-the-keys-of-lookups
   file: internal/replication/replica/server_lookups.go
-  old: "p.addToFilter(keys, &found)"
+  old: "partial.addToFilter(keys, &found)"
   new: "_ = keys"
   focus: on_demand
   violation: final_mismatches

@@ -49,7 +49,7 @@ func (s *Switch) handleFrame(now fabric.Instant, l *links.Link, p *packet.Packet
 		return
 	}
 	if isARP && arp.IsGratuitous() {
-		if s.learner.RelayAnnouncement(now, l, source, p); finding != learning.IPMayHaveMoved && !isGuestARP(p, &arp) && !p.AwaitsReturn {
+		if s.learner.Siblings.RelayAnnouncement(now, l, source, p); finding != learning.IPMayHaveMoved && !isGuestARP(p, &arp) && !p.AwaitsReturn {
 			return
 		}
 	}

@@ -50,7 +50,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 	for reason, count := range s.device.Drops {
 		status.Drops[node.DropReason(reason).String()] = count
 	}
-	status.DuplicateCount, status.FrozenCount = s.learner.CountDuplicates()
+	status.DuplicateCount, status.FrozenCount = s.learner.Duplicates.CountDuplicates()
 	status.Counters.MalformedMessages += s.feeds.CountMalformed()
 	return status
 }
@@ -147,7 +147,7 @@ func (s *Switch) GetTable(vni fabric.VNI) *table.Segment {
 }
 
 // GetDuplicates returns the addresses that are duplicate or frozen, in ascending order.
-func (s *Switch) GetDuplicates() []api.Duplicate { return s.learner.ListDuplicates() }
+func (s *Switch) GetDuplicates() []api.Duplicate { return s.learner.Duplicates.ListDuplicates() }
 
 // ListDepartures returns the prepared migrations from this switch's racks, in no order.
 func (s *Switch) ListDepartures(now fabric.Instant) []api.Departure {

@@ -38,7 +38,7 @@ func (host partialHost) RecordAbsence(now fabric.Instant, key fabric.Key) {
 }
 
 func (host partialHost) ResumeLookups(now fabric.Instant, imported *replica.Import) {
-	host.learner.ResumeJoinTasks(now, host.tenants.Find(imported.VNI()))
+	host.learner.Joins.ResumeJoinTasks(now, host.tenants.Find(imported.VNI()))
 	host.forwarder.NoteJoinEnd()
 }
 
@@ -115,7 +115,7 @@ func (s *Switch) holdForIPs(now fabric.Instant, l *links.Link, p *packet.Packet)
 // receiveRelayedFrame handles a frame that the rack of l has sent to a sibling.
 func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	if !packet.HasValidSource(p.VNI, p.Frame) || !learning.IsAddressResolution(p.Frame) || !s.holdForIPs(now, l, p) {
-		s.learner.ReceiveRelayedFrame(now, l, p)
+		s.learner.Siblings.ReceiveRelayedFrame(now, l, p)
 	}
 }
 
@@ -134,7 +134,7 @@ func (s *Switch) releaseAwaitingFrames(now fabric.Instant) {
 		switch {
 		case s.links.Find(held.link.Rack) != held.link:
 		case p.Kind == packet.KindProbeRelay:
-			s.learner.ReceiveRelayedFrame(now, held.link, p)
+			s.learner.Siblings.ReceiveRelayedFrame(now, held.link, p)
 		default:
 			s.handleFrame(now, held.link, p)
 		}

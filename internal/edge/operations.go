@@ -42,5 +42,5 @@ func (s *Switch) ReadCapture(readClock func() fabric.Instant, readerID uint64, r
 
 // FreezeAddress is that of learning.Learner.
 func (s *Switch) FreezeAddress(now fabric.Instant, key fabric.Key, racks []fabric.RackID, keptRack fabric.RackID) error {
-	return s.learner.FreezeAddress(now, key, racks, keptRack)
+	return s.learner.Duplicates.FreezeAddress(now, key, racks, keptRack)
 }

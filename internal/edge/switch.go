@@ -45,16 +45,16 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 	s := &Switch{device: device.Make(settings, environment)}
 	d := &s.device
 	s.links = links.MakeSet(d, environment.WallClock, &s.paths, s.learner.ResumeTasks)
-	s.paths = paths.MakeSelector(d, &s.links, s.learner.RestartExpiry)
+	paths.InitSelector(&s.paths, d, &s.links, s.learner.RestartExpiry)
 	s.client = replica.NewClient(replica.ClientConfig{
 		Racks: s.links.GetRacks(), ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: d.Parameters,
 		Policy: getLookupPolicy(&settings), Partial: partialHost{s},
 	}, replicaHost{s})
 	s.SizeProber = SizeProber{device: d, links: &s.links, paths: &s.paths}
 	s.tenants = tenants.MakeSet(d, &s.links, &s.paths, s.client)
-	s.forwarder = forwarding.MakeForwarder(d, &s.links, &s.paths, &s.tenants, environment.Seed^uint64(environment.WallClock), s.neighborCache.SnoopThirdParty)
-	s.feeds = feeds.MakeSet(d, environment, feeds.Consumers{Links: &s.links, Paths: &s.paths, Tenants: &s.tenants, Client: s.client, Origin: &s.learner})
-	s.learner = learning.MakeLearner(d, &s.links, &s.paths, &s.tenants, &s.feeds, &s.neighborCache)
+	forwarding.InitForwarder(&s.forwarder, d, &s.links, &s.paths, &s.tenants, environment.Seed^uint64(environment.WallClock), s.neighborCache.SnoopThirdParty)
+	feeds.InitSet(&s.feeds, d, environment, feeds.Consumers{Links: &s.links, Paths: &s.paths, Tenants: &s.tenants, Client: s.client, Origin: &s.learner})
+	learning.InitLearner(&s.learner, d, &s.links, &s.paths, &s.tenants, &s.feeds, &s.neighborCache)
 	s.neighborCache = learning.MakeProber(&s.learner, &s.forwarder)
 	s.router = irb.MakeRouter(d, irb.Components{
 		Links: &s.links, Paths: &s.paths, Tenants: &s.tenants, Forwarder: &s.forwarder,
@@ -182,7 +182,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 			s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
 		}
 	case packet.KindRouteRelay:
-		s.learner.ReceiveRelayedRoutes(now, sender, p)
+		s.learner.Siblings.ReceiveRelayedRoutes(now, sender, p)
 	case packet.KindProbeRelay:
 		if l := s.links.Find(p.Rack); l != nil && s.paths.FindRack(l.Rack).HasMember(sender) && s.links.AdmitSegment(now, l, p.VNI) {
 			s.receiveRelayedFrame(now, l, p)
@@ -218,7 +218,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	}
 	s.feeds.FlushAdvertisements(now)
 	s.learner.ReleaseReturnedRoutes(now)
-	s.learner.RelayRoutes(now)
+	s.learner.Siblings.RelayRoutes(now)
 	return s.device.Stall.RecordDeadline(now, min(deadline, s.feeds.Flush(now)))
 }
 

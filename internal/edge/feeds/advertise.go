@@ -27,6 +27,7 @@ func (r *Route) Cancel() { r.isCanceled = true }
 
 // advertiser sends this switch's routes until a reflector has made them durable.
 type advertiser struct {
+	set *Set
 	// open holds the routes that no Barrier covers yet, of which the first sentCount have been sent.
 	open          []*Route
 	sentCount     int
@@ -66,7 +67,7 @@ func listRecords(routes []*Route) (records []fabric.Address) {
 // later, in case the active reflector turns out to be cut off from the mesh.
 func (s *Set) FlushAdvertisements(now fabric.Instant) {
 	a := &s.advertiser
-	s.abandonExpiredBatches(now)
+	s.advertiser.abandonExpiredBatches(now)
 	if records := listRecords(a.open[a.sentCount:]); len(records) > 0 {
 		for _, f := range s.list {
 			if f.isActive {
@@ -81,7 +82,7 @@ func (s *Set) FlushAdvertisements(now fabric.Instant) {
 	// The answer to a Barrier is about the routes since the previous one, so no resent batch may separate the two.
 	if a.sentCount = len(a.open); a.sentCount > 0 && (now >= a.nextBarrierAt || isRetryDue || isResendDue) {
 		a.nextBarrierAt = now.Add(s.Parameters.BarrierInterval)
-		s.closeBatch(now)
+		s.advertiser.closeBatch(now)
 		for _, f := range s.list {
 			if f.isActive {
 				f.connection.Send(&wire.Barrier{ID: a.lastBarrierID})
@@ -89,67 +90,64 @@ func (s *Set) FlushAdvertisements(now fabric.Instant) {
 		}
 	}
 	if isRetryDue {
-		s.resendRefused()
+		s.advertiser.resendRefused()
 	}
 	if isResendDue {
-		s.resendOldest(now)
+		s.advertiser.resendOldest(now)
 	}
 }
 
 // resendRefused sends the refused batches with a new token. The epoch has not ended, so they still stand.
-func (s *Set) resendRefused() {
-	a := &s.advertiser
-	for index := range a.batches {
-		b := &a.batches[index]
-		for _, f := range s.list {
+func (advertiser *advertiser) resendRefused() {
+	for index := range advertiser.batches {
+		b := &advertiser.batches[index]
+		for _, f := range advertiser.set.list {
 			if b.refusedBy&f.bit != 0 && f.isActive {
-				s.sendBatch(f, b)
+				advertiser.sendBatch(f, b)
 			}
 		}
 		b.refusedBy = 0
 	}
-	a.retryAt = 0
+	advertiser.retryAt = 0
 }
 
 // resendOldest offers the oldest batches to every reflector, in case the active one cannot store them.
-func (s *Set) resendOldest(now fabric.Instant) {
-	a, sentCount := &s.advertiser, 0
-	a.progressAt, a.resendDelay = now, min(2*max(a.resendDelay, s.Parameters.ResendDelay), maxResendDelay)
-	for index := range a.batches {
-		b := &a.batches[index]
+func (advertiser *advertiser) resendOldest(now fabric.Instant) {
+	sentCount := 0
+	advertiser.progressAt, advertiser.resendDelay = now, min(2*max(advertiser.resendDelay, advertiser.set.Parameters.ResendDelay), maxResendDelay)
+	for index := range advertiser.batches {
+		b := &advertiser.batches[index]
 		if b.routes = slices.DeleteFunc(b.routes, func(route *Route) bool { return route.isCanceled }); sentCount < resendWindow {
 			sentCount, b.isResent = sentCount+len(b.routes), true
-			for _, f := range s.list {
-				s.sendBatch(f, b)
+			for _, f := range advertiser.set.list {
+				advertiser.sendBatch(f, b)
 			}
 		}
 	}
-	a.batches = slices.DeleteFunc(a.batches, func(b batch) bool { return len(b.routes) == 0 })
+	advertiser.batches = slices.DeleteFunc(advertiser.batches, func(b batch) bool { return len(b.routes) == 0 })
 }
 
 // continueResending follows the acknowledgement of a resent batch by f, and sends f about routeCount more routes: a standby
 // feed any, and an active one those that a later batch has overtaken. A reflector forgets the oldest Barriers during a long stall.
-func (s *Set) continueResending(f *feed, routeCount int) {
-	a := &s.advertiser
-	for index := 0; index < len(a.batches) && (!f.isActive || a.batches[index].id < a.acknowledgedID) && routeCount > 0; index++ {
-		if b := &a.batches[index]; !b.isResent {
+func (advertiser *advertiser) continueResending(f *feed, routeCount int) {
+	for index := 0; index < len(advertiser.batches) && (!f.isActive || advertiser.batches[index].id < advertiser.acknowledgedID) && routeCount > 0; index++ {
+		if b := &advertiser.batches[index]; !b.isResent {
 			b.isResent, routeCount = true, routeCount-len(b.routes)
-			s.sendBatch(f, b)
+			advertiser.sendBatch(f, b)
 		}
 	}
 }
 
 // closeBatch turns the routes that have been sent into a batch.
-func (s *Set) closeBatch(now fabric.Instant) {
-	a := &s.advertiser
-	if a.lastBarrierID++; len(a.batches) == 0 {
-		a.progressAt, a.resendDelay = now, 0
+func (advertiser *advertiser) closeBatch(now fabric.Instant) {
+	if advertiser.lastBarrierID++; len(advertiser.batches) == 0 {
+		advertiser.progressAt, advertiser.resendDelay = now, 0
 	}
-	a.batches = append(a.batches, batch{id: a.lastBarrierID, routes: a.open[:a.sentCount], closedAt: s.Clock.Read(now)})
-	a.open, a.sentCount = slices.Clone(a.open[a.sentCount:]), 0
+	advertiser.batches = append(advertiser.batches, batch{id: advertiser.lastBarrierID, routes: advertiser.open[:advertiser.sentCount], closedAt: advertiser.set.Clock.Read(now)})
+	advertiser.open, advertiser.sentCount = slices.Clone(advertiser.open[advertiser.sentCount:]), 0
 }
 
-func (s *Set) sendBatch(f *feed, b *batch) {
+func (advertiser *advertiser) sendBatch(f *feed, b *batch) {
 	if records := listRecords(b.routes); f.isUsable() && len(records) > 0 {
 		f.sendRoutes(&wire.Addresses{Records: records}, false)
 		f.connection.Send(&wire.Barrier{ID: b.id})
@@ -157,66 +155,64 @@ func (s *Set) sendBatch(f *feed, b *batch) {
 }
 
 // resendAdvertisements gives a feed that has become active everything that is unacknowledged.
-func (s *Set) resendAdvertisements(now fabric.Instant, f *feed) {
-	if s.abandonExpiredBatches(now); s.advertiser.sentCount > 0 {
-		s.closeBatch(now)
+func (advertiser *advertiser) resendAdvertisements(now fabric.Instant, f *feed) {
+	if advertiser.abandonExpiredBatches(now); advertiser.sentCount > 0 {
+		advertiser.closeBatch(now)
 	}
-	for index := range s.advertiser.batches {
-		s.sendBatch(f, &s.advertiser.batches[index])
+	for index := range advertiser.batches {
+		advertiser.sendBatch(f, &advertiser.batches[index])
 	}
 }
 
 // abandonAdvertisements runs at the end of a lease epoch. Nothing is advertised later on the
 // strength of an old answer: a rack repeats its announcements, and an unmanaged VM is probed again.
-func (s *Set) abandonAdvertisements(now fabric.Instant) {
-	a := &s.advertiser
-	routes := a.open
-	for _, b := range a.batches {
+func (advertiser *advertiser) abandonAdvertisements(now fabric.Instant) {
+	routes := advertiser.open
+	for _, b := range advertiser.batches {
 		routes = append(routes, b.routes...)
 	}
-	a.open, a.sentCount, a.batches = nil, 0, nil
-	s.abandonRoutes(now, routes)
+	advertiser.open, advertiser.sentCount, advertiser.batches = nil, 0, nil
+	advertiser.abandonRoutes(now, routes)
 }
 
 // abandonExpiredBatches gives up the routes from before the watermark. The VM may have been deleted since, and its tombstone collected.
-func (s *Set) abandonExpiredBatches(now fabric.Instant) {
-	for a := &s.advertiser; len(a.batches) > 0 && a.batches[0].closedAt < s.client.GetWatermark(); {
-		routes := a.batches[0].routes
-		a.batches = slices.Delete(a.batches, 0, 1)
-		s.abandonRoutes(now, routes)
+func (advertiser *advertiser) abandonExpiredBatches(now fabric.Instant) {
+	for len(advertiser.batches) > 0 && advertiser.batches[0].closedAt < advertiser.set.client.GetWatermark() {
+		routes := advertiser.batches[0].routes
+		advertiser.batches = slices.Delete(advertiser.batches, 0, 1)
+		advertiser.abandonRoutes(now, routes)
 	}
 }
 
-func (s *Set) abandonRoutes(now fabric.Instant, routes []*Route) {
+func (advertiser *advertiser) abandonRoutes(now fabric.Instant, routes []*Route) {
 	for _, route := range routes {
 		if !route.isCanceled {
-			s.origin.HandleAbandonment(now, &route.Record)
+			advertiser.set.origin.HandleAbandonment(now, &route.Record)
 		}
 	}
 }
 
 // receiveAcknowledgement ends a batch. The reflector has sent the winning records first, so the table
 // tells which routes lost.
-func (s *Set) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.BarrierAck) {
-	a := &s.advertiser
-	index := slices.IndexFunc(a.batches, func(b batch) bool { return b.id == ack.ID })
+func (advertiser *advertiser) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.BarrierAck) {
+	index := slices.IndexFunc(advertiser.batches, func(b batch) bool { return b.id == ack.ID })
 	if index < 0 {
 		return
 	}
 	if ack.IsRefused {
-		a.batches[index].refusedBy, a.retryAt = a.batches[index].refusedBy|f.bit, cmp.Or(a.retryAt, now.Add(s.Config.BFDInterval/2))
+		advertiser.batches[index].refusedBy, advertiser.retryAt = advertiser.batches[index].refusedBy|f.bit, cmp.Or(advertiser.retryAt, now.Add(advertiser.set.Config.BFDInterval/2))
 		return
 	}
 	if index == 0 {
-		a.progressAt, a.resendDelay = now, 0
+		advertiser.progressAt, advertiser.resendDelay = now, 0
 	}
-	routes, wasResent := a.batches[index].routes, a.batches[index].isResent
-	if a.batches, a.acknowledgedID = slices.Delete(a.batches, index, index+1), max(a.acknowledgedID, ack.ID); wasResent {
-		s.continueResending(f, 2*len(routes))
+	routes, wasResent := advertiser.batches[index].routes, advertiser.batches[index].isResent
+	if advertiser.batches, advertiser.acknowledgedID = slices.Delete(advertiser.batches, index, index+1), max(advertiser.acknowledgedID, ack.ID); wasResent {
+		advertiser.continueResending(f, 2*len(routes))
 	}
 	for _, route := range routes {
 		if !route.isCanceled {
-			s.origin.HandleAcknowledgement(now, &route.Record)
+			advertiser.set.origin.HandleAcknowledgement(now, &route.Record)
 		}
 	}
 }
@@ -241,16 +237,16 @@ func (s *Set) ListAwaited() (records []fabric.Address) {
 
 // RelayRoute sends another switch's route to every reflector, once.
 func (s *Set) RelayRoute(record fabric.Address) {
-	s.sendUnacknowledged(&wire.Addresses{Records: []fabric.Address{record}})
+	s.advertiser.sendUnacknowledged(&wire.Addresses{Records: []fabric.Address{record}})
 }
 
 // SendBinding sends record to every reflector, once.
 func (s *Set) SendBinding(record fabric.Binding) {
-	s.sendUnacknowledged(&wire.Bindings{Records: []fabric.Binding{record}})
+	s.advertiser.sendUnacknowledged(&wire.Bindings{Records: []fabric.Binding{record}})
 }
 
-func (s *Set) sendUnacknowledged(routes wire.Message) {
-	for _, f := range s.list {
+func (advertiser *advertiser) sendUnacknowledged(routes wire.Message) {
+	for _, f := range advertiser.set.list {
 		if f.isUsable() {
 			f.sendRoutes(routes, true)
 		}

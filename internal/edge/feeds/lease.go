@@ -33,7 +33,7 @@ func (s *Set) updateOnline(now fabric.Instant) {
 				f.connection.Lease.SetEpoch(s.leaseEpoch)
 			}
 		}
-		s.abandonAdvertisements(now)
+		s.advertiser.abandonAdvertisements(now)
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
-	"bilvane.example/evpn/internal/link/clock"
 	"bilvane.example/evpn/internal/link/session"
 	"bilvane.example/evpn/internal/replication/replica"
 )
@@ -45,12 +44,10 @@ type Set struct {
 	list []*feed
 	// viewMask has the bits of the feeds whose reachable sets count.
 	viewMask uint64
-	// lostTimeAwaitedUntil is how long claims wait for the step that reportLostTime has asked for.
-	lostTimeAwaitedUntil fabric.Instant
 	// leaseEpoch counts the ends of device.Service.IsOnline.
 	leaseEpoch uint32
-	estimate   clock.Estimate
 	advertiser advertiser
+	clock      clockFollower
 }
 
 // Consumers are the components that the reflectors' messages are for.
@@ -62,11 +59,11 @@ type Consumers struct {
 	Origin  Origin
 }
 
-// MakeSet returns a set that has no feeds until Reconfigure.
-func MakeSet(d *device.Device, environment node.Environment, c Consumers) Set {
-	return Set{
+// InitSet makes s a set that has no feeds until Reconfigure.
+func InitSet(s *Set, d *device.Device, environment node.Environment, c Consumers) {
+	*s = Set{
 		Device: d, links: c.Links, paths: c.Paths, tenants: c.Tenants, client: c.Client, origin: c.Origin,
-		authenticator: environment.Authenticator, seed: environment.Seed,
+		authenticator: environment.Authenticator, seed: environment.Seed, advertiser: advertiser{set: s}, clock: clockFollower{set: s},
 	}
 }
 

@@ -115,7 +115,7 @@ func (f *Forwarder) holdWaitingRacks(now fabric.Instant, p *packet.Packet, arriv
 	if len(f.flood.waiting) == 0 {
 		return
 	}
-	for _, id := range f.holdBroadcast(now, p, f.flood.waiting, arrivedAt) {
+	for _, id := range f.held.holdBroadcast(now, p, f.flood.waiting, arrivedAt) {
 		rack := f.paths.FindRack(id)
 		forwarder := f.selectLastKnownForwarder(now, rack, p)
 		f.nameRack(now, p, rack, forwarder, forwarder != f.electForwarder(rack, p))

@@ -54,7 +54,7 @@ func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *p
 
 func (f *Forwarder) floodAfterJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) {
 	switch queue, class := &f.floods, packet.GetQueueClass(p.VNI, p.Frame); {
-	case f.holdForJoin(now, tenant, p, arrivedAt):
+	case f.held.holdForJoin(now, tenant, p, arrivedAt):
 	case f.IsTracing:
 		f.routeFlood(now, tenant, p)
 		f.sendCopies(now, p)

@@ -34,10 +34,10 @@ type Forwarder struct {
 // FrameHandler is called with each frame that a third-party switch may send in tenant, before it is forwarded.
 type FrameHandler func(now fabric.Instant, tenant *tenants.Segment, frame []byte)
 
-// MakeForwarder returns an idle forwarder. seed must differ from that of the switch's previous process.
-func MakeForwarder(d *device.Device, localLinks *links.Set, selector *paths.Selector, imported *tenants.Set, seed uint64, onThirdPartyFrame FrameHandler) Forwarder {
-	return Forwarder{
+// InitForwarder makes f an idle forwarder. seed must differ from that of the switch's previous process.
+func InitForwarder(f *Forwarder, d *device.Device, localLinks *links.Set, selector *paths.Selector, imported *tenants.Set, seed uint64, onThirdPartyFrame FrameHandler) {
+	*f = Forwarder{
 		Device: d, links: localLinks, paths: selector, tenants: imported, onThirdPartyFrame: onThirdPartyFrame,
-		flows: newFlowCache(), migrations: migrationTable{copies: packet.NewCopyBuffer(seed)},
+		flows: newFlowCache(), migrations: migrationTable{forwarder: f, copies: packet.NewCopyBuffer(seed)}, held: holdQueue{forwarder: f},
 	}
 }

@@ -23,6 +23,7 @@ const (
 // holdQueue has the packets that wait for a path. A detection can be false, and a search takes a
 // round trip, so neither is a reason to drop a packet at once.
 type holdQueue struct {
+	forwarder    *Forwarder
 	packets      []heldPacket
 	tenantCounts map[fabric.VNI]int
 	rackCounts   map[holdKey]int
@@ -49,15 +50,15 @@ type heldPacket struct {
 
 // holdPacket queues a copy of the unicast p for rack, and reports whether it did. It refuses if the rack has been
 // without a path for MaxHoldTime.
-func (f *Forwarder) holdPacket(now fabric.Instant, p *packet.Packet, rack *paths.Rack, arrivedAt fabric.Instant) bool {
-	return !f.paths.HasSearchFailed(now, rack) && f.enqueueHeld(now, p, rack.ID, arrivedAt)
+func (holder *holdQueue) holdPacket(now fabric.Instant, p *packet.Packet, rack *paths.Rack, arrivedAt fabric.Instant) bool {
+	return !holder.forwarder.paths.HasSearchFailed(now, rack) && holder.enqueueHeld(now, p, rack.ID, arrivedAt)
 }
 
 // holdBroadcast queues one copy of p for racks, and returns those that it has refused.
-func (f *Forwarder) holdBroadcast(now fabric.Instant, p *packet.Packet, racks []fabric.RackID, arrivedAt fabric.Instant) (refused []fabric.RackID) {
+func (holder *holdQueue) holdBroadcast(now fabric.Instant, p *packet.Packet, racks []fabric.RackID, arrivedAt fabric.Instant) (refused []fabric.RackID) {
 	frame := slices.Clone(p.Frame)
 	for chunk := range slices.Chunk(racks, packet.MaxBroadcastRacks) {
-		if held := f.addHeld(now, p, chunk[0], arrivedAt); held != nil {
+		if held := holder.addHeld(now, p, chunk[0], arrivedAt); held != nil {
 			held.Racks, held.Frame = slices.Clone(chunk), frame
 		} else {
 			refused = append(refused, chunk...)
@@ -68,31 +69,31 @@ func (f *Forwarder) holdBroadcast(now fabric.Instant, p *packet.Packet, racks []
 
 // holdForJoin queues a copy of p while the table of tenant, or the answer to a lookup, is on its way, and reports whether it did. A VM that
 // has just arrived sends before that.
-func (f *Forwarder) holdForJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
-	return !f.lookUpDestination(now, tenant, p) && (f.IsOnline || !f.IsLearning) && f.enqueueHeld(now, p, fabric.NoRack, arrivedAt)
+func (holder *holdQueue) holdForJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
+	return !holder.lookUpDestination(now, tenant, p) && (holder.forwarder.IsOnline || !holder.forwarder.IsLearning) && holder.enqueueHeld(now, p, fabric.NoRack, arrivedAt)
 }
 
 // lookUpDestination reports whether the table of tenant has every record that p needs, and otherwise asks for those that it lacks.
-func (f *Forwarder) lookUpDestination(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) bool {
+func (holder *holdQueue) lookUpDestination(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) bool {
 	if p.Kind == packet.KindBroadcast {
-		return f.tenants.LookUpFloodedRacks(tenant)
+		return holder.forwarder.tenants.LookUpFloodedRacks(tenant)
 	}
-	return f.tenants.LookUpAddress(now, tenant, packet.GetDestination(p.Frame))
+	return holder.forwarder.tenants.LookUpAddress(now, tenant, packet.GetDestination(p.Frame))
 }
 
 // holdForAddress queues a copy of p, whose destination is not in the table, and reports whether it did. A new VM's first frame
 // takes a shorter path than its route, so the reply can precede that.
-func (f *Forwarder) holdForAddress(now fabric.Instant, p *packet.Packet, arrivedAt fabric.Instant) bool {
-	queue, key := &f.held, fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}
-	isFull := queue.unknownCounts[key] == maxUnknownPackets || queue.unknownTotal+queue.rackCounts[holdKey{vni: p.VNI}] >= unknownCapacity
-	if isFull || !f.IsOnline || f.IsTracing || !f.enqueueHeld(now, p, fabric.NoRack, arrivedAt) {
+func (holder *holdQueue) holdForAddress(now fabric.Instant, p *packet.Packet, arrivedAt fabric.Instant) bool {
+	key := fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}
+	isFull := holder.unknownCounts[key] == maxUnknownPackets || holder.unknownTotal+holder.rackCounts[holdKey{vni: p.VNI}] >= unknownCapacity
+	if isFull || !holder.forwarder.IsOnline || holder.forwarder.IsTracing || !holder.enqueueHeld(now, p, fabric.NoRack, arrivedAt) {
 		return false
 	}
-	if queue.unknownCounts == nil {
-		queue.unknownCounts = map[fabric.Key]int{}
+	if holder.unknownCounts == nil {
+		holder.unknownCounts = map[fabric.Key]int{}
 	}
-	queue.unknownCounts[key]++
-	queue.unknownTotal++
+	holder.unknownCounts[key]++
+	holder.unknownTotal++
 	return true
 }
 
@@ -104,8 +105,8 @@ func (f *Forwarder) NoteAddress(key fabric.Key) {
 }
 
 // enqueueHeld is addHeld with a frame of its own. That of a packet which has been held before is not copied again.
-func (f *Forwarder) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant) bool {
-	held := f.addHeld(now, p, rack, arrivedAt)
+func (holder *holdQueue) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant) bool {
+	held := holder.addHeld(now, p, rack, arrivedAt)
 	if held != nil && arrivedAt == now {
 		held.Frame = slices.Clone(p.Frame)
 	}
@@ -113,24 +114,24 @@ func (f *Forwarder) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabri
 }
 
 // addHeld returns the queued header of p, which still refers to p.Frame, or nil if p may not wait.
-func (f *Forwarder) addHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant) *packet.Packet {
-	queue, key := &f.held, holdKey{p.VNI, rack}
+func (holder *holdQueue) addHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant) *packet.Packet {
+	key := holdKey{p.VNI, rack}
 	switch {
-	case len(queue.packets)+queue.tenantCounts[p.VNI]+queue.rackCounts[key] >= holdCapacity || now.Sub(arrivedAt) >= paths.MaxHoldTime:
+	case len(holder.packets)+holder.tenantCounts[p.VNI]+holder.rackCounts[key] >= holdCapacity || now.Sub(arrivedAt) >= paths.MaxHoldTime:
 		return nil
-	case f.IsTracing:
-		queue.isTraceHeld = true
+	case holder.forwarder.IsTracing:
+		holder.isTraceHeld = true
 		return &packet.Packet{}
-	case queue.tenantCounts == nil:
-		queue.tenantCounts, queue.rackCounts = map[fabric.VNI]int{}, map[holdKey]int{}
+	case holder.tenantCounts == nil:
+		holder.tenantCounts, holder.rackCounts = map[fabric.VNI]int{}, map[holdKey]int{}
 	}
-	queue.tenantCounts[p.VNI]++
-	queue.rackCounts[key]++
-	queue.packets = append(queue.packets, heldPacket{heldAt: arrivedAt, packet: packet.Packet{
+	holder.tenantCounts[p.VNI]++
+	holder.rackCounts[key]++
+	holder.packets = append(holder.packets, heldPacket{heldAt: arrivedAt, packet: packet.Packet{
 		Kind: p.Kind, VNI: p.VNI, Rack: rack, SourceRack: p.SourceRack, Ingress: p.Ingress, Sequence: p.Sequence,
 		IsRedirected: p.IsRedirected, ExcludedRack: p.ExcludedRack, CopyID: p.CopyID, SendTime: p.SendTime, Frame: p.Frame,
 	}})
-	return &queue.packets[len(queue.packets)-1].packet
+	return &holder.packets[len(holder.packets)-1].packet
 }
 
 // ReleaseHeld forwards each held packet again, which holds it again if it still has no path.
@@ -141,7 +142,7 @@ func (f *Forwarder) ReleaseHeld(now fabric.Instant) {
 		return
 	}
 	packets := queue.packets
-	*queue = holdQueue{triedAt: now}
+	*queue = holdQueue{forwarder: f, triedAt: now}
 	for index := range packets {
 		switch p, heldAt := &packets[index].packet, packets[index].heldAt; {
 		case p.Rack == fabric.NoRack && p.Kind == packet.KindBroadcast:

@@ -22,6 +22,7 @@ type migration struct {
 }
 
 type migrationTable struct {
+	forwarder *Forwarder
 	// byKey has at most one entry per rack and address.
 	byKey  map[fabric.Key][]migration
 	copies packet.CopyBuffer
@@ -81,7 +82,8 @@ func (f *Forwarder) ExpireMigrations(now fabric.Instant) {
 
 // interceptMigratingFrame precedes the forwarding of the unicast p. It retains a copy if the VM may be leaving
 // p.Rack, and reports whether it has consumed p.
-func (f *Forwarder) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) bool {
+func (migrations *migrationTable) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) bool {
+	f := migrations.forwarder
 	switch {
 	case p.ExcludedRack != fabric.NoRack:
 		return false
@@ -91,32 +93,32 @@ func (f *Forwarder) interceptMigratingFrame(now fabric.Instant, p *packet.Packet
 	case p.CopyID.Switch != 0:
 		if p.CopyID.Switch == f.Config.RouterID && p.CopyID.Rack != fabric.NoRack {
 			// The rack's own copy serves only that rack, and the VM's destination may have changed.
-			f.migrations.copies.RetainCopy(now, p)
+			migrations.copies.RetainCopy(now, p)
 		}
 		return false
 	}
-	for _, entry := range f.migrations.byKey[fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}] {
+	for _, entry := range migrations.byKey[fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}] {
 		switch isSource := entry.rack != entry.target; {
 		case entry.target == p.Rack || isSource && entry.rack != p.Rack:
 		case p.Rack != p.SourceRack && f.IsTracing:
 			return false
 		case p.Rack != p.SourceRack:
-			p.CopyID = packet.CopyID{Switch: f.Config.RouterID, Number: f.migrations.copies.RetainCopy(now, p)}
+			p.CopyID = packet.CopyID{Switch: f.Config.RouterID, Number: migrations.copies.RetainCopy(now, p)}
 			return false
 		case isSource:
 			// A rack sends a frame for its own VM only after the port has stopped.
-			f.forwardToTarget(now, p, entry.target, p.SourceRack)
+			migrations.forwardToTarget(now, p, entry.target, p.SourceRack)
 			return true
 		}
 	}
 	return false
 }
 
-func (t *migrationTable) releaseCopy(id packet.CopyID) *packet.Packet {
+func (migrations *migrationTable) releaseCopy(id packet.CopyID) *packet.Packet {
 	if id.Rack != fabric.NoRack {
-		return t.copies.ReleaseSecondCopy(id)
+		return migrations.copies.ReleaseSecondCopy(id)
 	}
-	return t.copies.ReleaseCopy(id.Number)
+	return migrations.copies.ReleaseCopy(id.Number)
 }
 
 // wouldDropCopy reports whether a switch has the copy of p, and split horizon forbids its release to target.
@@ -126,22 +128,22 @@ func wouldDropCopy(p *packet.Packet, target fabric.RackID) bool {
 }
 
 // isOnlyPathThroughIngress reports whether p.Rack has no other switch than the ingress, to which p may not return.
-func (f *Forwarder) isOnlyPathThroughIngress(p *packet.Packet) bool {
-	rack := f.paths.FindRack(p.Rack)
+func (migrations *migrationTable) isOnlyPathThroughIngress(p *packet.Packet) bool {
+	rack := migrations.forwarder.paths.FindRack(p.Rack)
 	return rack != nil && rack.CountMembers() == 1 && rack.GetFirstMember().ID == p.Ingress
 }
 
 // forwardToTarget lets newer records, or a last known path, replace target by any rack but excluded.
-func (f *Forwarder) forwardToTarget(now fabric.Instant, p *packet.Packet, target, excluded fabric.RackID) {
+func (migrations *migrationTable) forwardToTarget(now fabric.Instant, p *packet.Packet, target, excluded fabric.RackID) {
 	if target == p.SourceRack && excluded == p.SourceRack {
 		// Split horizon excludes that rack anyway, and the frame has already visited a switch of p.Rack.
 		excluded = p.Rack
 	}
 	if p.Rack, p.ExcludedRack = target, excluded; target == p.SourceRack {
 		// No egress will correct this target, and the VM may have left it again.
-		f.updateDestination(p)
+		migrations.forwarder.updateDestination(p)
 	}
-	f.ForwardUnicast(now, p, now)
+	migrations.forwarder.ForwardUnicast(now, p, now)
 }
 
 // RouteNack passes on that the frame of id has reached no VM, and belongs in target. excluded is packet.Packet.ExcludedRack.
@@ -161,7 +163,7 @@ func (f *Forwarder) RouteNack(now fabric.Instant, id packet.CopyID, target, excl
 	default:
 		if retained := f.migrations.releaseCopy(id); retained != nil {
 			f.Counters.CopiesReleased++
-			f.forwardToTarget(now, retained, target, excluded)
+			f.migrations.forwardToTarget(now, retained, target, excluded)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 func (f *Forwarder) RouteUnicast(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) {
 	record, _ := tenant.Get(packet.GetDestination(p.Frame))
 	if p.Kind, p.Rack, p.Sequence = packet.KindUnicast, f.getDestinationRack(&record), record.Sequence; p.Rack == fabric.NoRack {
-		if !f.holdForJoin(now, tenant, p, arrivedAt) && !f.holdForAddress(now, p, arrivedAt) {
+		if !f.held.holdForJoin(now, tenant, p, arrivedAt) && !f.held.holdForAddress(now, p, arrivedAt) {
 			f.dropUnicast(now, p, node.DropUnknownAddress)
 		}
 		return
@@ -38,7 +38,7 @@ func (f *Forwarder) getDestinationRack(record *fabric.Address) fabric.RackID {
 func (f *Forwarder) ResolveUnicast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) bool {
 	f.Observer.ObserveFrame(now, p.Frame)
 	f.paths.ReportBadLink(now, sender, p.Rack, p)
-	if f.updateDestination(p); p.CopyID.Switch != 0 && f.isOnlyPathThroughIngress(p) {
+	if f.updateDestination(p); p.CopyID.Switch != 0 && f.migrations.isOnlyPathThroughIngress(p) {
 		f.RouteNack(now, p.CopyID, p.Rack, p.SourceRack)
 		return false
 	}
@@ -67,7 +67,7 @@ func (f *Forwarder) ForwardUnicast(now fabric.Instant, p *packet.Packet, arrived
 func (f *Forwarder) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, arrivedAt fabric.Instant) {
 	rack := r.rack
 	switch {
-	case (p.CopyID.Switch != 0 || len(f.migrations.byKey) > 0) && f.interceptMigratingFrame(now, p):
+	case (p.CopyID.Switch != 0 || len(f.migrations.byKey) > 0) && f.migrations.interceptMigratingFrame(now, p):
 		return
 	case p.Rack == p.SourceRack:
 		f.revertDestination(now, p, node.DropSplitHorizon)
@@ -80,7 +80,7 @@ func (f *Forwarder) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *rout
 		return
 	case p.IsRedirected:
 		// No search can find another path for p, and a hold would move the last resort past the failover deadline.
-		if rack.Link == nil || !rack.Link.HasCarrier() || f.isLinkLastResort(rack) || !f.holdPacket(now, p, rack, arrivedAt) {
+		if rack.Link == nil || !rack.Link.HasCarrier() || f.isLinkLastResort(rack) || !f.held.holdPacket(now, p, rack, arrivedAt) {
 			f.revertDestination(now, p, node.DropAlreadyRedirected)
 		}
 		return
@@ -94,7 +94,7 @@ func (f *Forwarder) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *rout
 	f.paths.RetestTunnels(now, rack, p, nextHop == nil || !nextHop.IsReachable(), f.Config.BFDInterval*3/4)
 	switch {
 	case selected.Via == nil:
-		if !f.holdPacket(now, p, rack, arrivedAt) {
+		if !f.held.holdPacket(now, p, rack, arrivedAt) {
 			f.forwardWithoutPath(now, rack, p)
 		}
 	case selected.IsRelay:

@@ -29,17 +29,20 @@ type rackWatch struct {
 
 // RestartExpiry follows a new attachment or address in rack, which has a link here. An address shows that the rack is attached,
 // even while the record of its link is damped.
-func (learner *Learner) RestartExpiry(rack fabric.RackID) { learner.getWatch(rack).unattachedAt = 0 }
+func (learner *Learner) RestartExpiry(rack fabric.RackID) {
+	learner.aging.getWatch(rack).unattachedAt = 0
+}
 
 // advanceExpiry marks the link of w once its rack has been unattached for the address timeout, and for as long as the rack is expired.
-func (learner *Learner) advanceExpiry(now fabric.Instant, w *rackWatch) {
+func (aging *aging) advanceExpiry(now fabric.Instant, w *rackWatch) {
+	learner := aging.learner
 	l, isConnected := w.link, learner.IsServing && learner.IsOnline
 	// After a stall, as without a reflector, a link may have failed or returned unseen.
 	isCurrent := isConnected && learner.Stall.GetLateness(now) < bfd.DetectMultiplier*learner.Config.BFDInterval
 	w.answer.update(now, learner.Clock.Read(now), isCurrent && l.IsWorking())
 	if l.IsWorking() {
 		if w.unattachedAt = 0; w.expiredUntil != 0 && isConnected {
-			learner.verifyReturnedRack(now, w)
+			aging.verifyReturnedRack(now, w)
 		}
 		return
 	}
@@ -63,20 +66,20 @@ func (learner *Learner) advanceExpiry(now fabric.Instant, w *rackWatch) {
 
 // verifyReturnedRack asks a rack that was expired for each of its addresses. Those that it does not host have had their timeout.
 // A link that follows the rack's return by over PropagationTime leaves that to a sibling.
-func (learner *Learner) verifyReturnedRack(now fabric.Instant, w *rackWatch) {
+func (aging *aging) verifyReturnedRack(now fabric.Instant, w *rackWatch) {
 	isRecent := now.Sub(w.expiredUntil) <= PropagationTime
 	if w.expiredUntil = 0; !isRecent {
 		return
 	}
 	var records []fabric.Address
-	for _, tenant := range learner.tenants.List((*tenants.Segment).HasLocalAddress) {
+	for _, tenant := range aging.learner.tenants.List((*tenants.Segment).HasLocalAddress) {
 		records = tenant.AppendTracked(records[:0])
 		for _, record := range records {
-			current := learner.tasks[localKey{record.Key, record.Rack}]
+			current := aging.learner.tasks[localKey{record.Key, record.Rack}]
 			if record.Location() != w.link.Rack || current != nil && current.purpose != purposeAge {
 				continue
 			}
-			if t := learner.startAging(now, w.link, tenant, record.Key); t != nil {
+			if t := aging.startAging(now, w.link, tenant, record.Key); t != nil {
 				t.agedRecord, t.startedAt, t.hasExpired = record, now, true
 			}
 		}
@@ -85,8 +88,8 @@ func (learner *Learner) verifyReturnedRack(now fabric.Instant, w *rackWatch) {
 
 // offerRenumbering precedes the rejection of claim. Once the tombstone of a timeout would have been collected, a later VM with that
 // MAC may have any number. The record of an expired rack stays instead, so that VM takes its number.
-func (learner *Learner) offerRenumbering(l *links.Link, claim, winner *fabric.Address) {
-	if _, isKnown := learner.tenants.GetAddressView().Present(*winner, true); !isKnown && !claim.IsWithdrawn() && claim.GetClaimTime() > winner.GetClaimTime() {
-		learner.links.QueueAck(l, packet.NewRenumbering(claim.Key, winner.Sequence))
+func (aging *aging) offerRenumbering(l *links.Link, claim, winner *fabric.Address) {
+	if _, isKnown := aging.learner.tenants.GetAddressView().Present(*winner, true); !isKnown && !claim.IsWithdrawn() && claim.GetClaimTime() > winner.GetClaimTime() {
+		aging.learner.links.QueueAck(l, packet.NewRenumbering(claim.Key, winner.Sequence))
 	}
 }

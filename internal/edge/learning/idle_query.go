@@ -12,13 +12,13 @@ import (
 // No time is long enough to show that a VM is silent: its probes may wait in a busy rack's socket, or their answers be
 // lost. So after an unanswered probe a switch asks the rack, which sees both, and acts only on its answer.
 
-func (learner *Learner) sendIdleQuery(now fabric.Instant, t *task, request packet.IdleQuery) {
+func (aging *aging) sendIdleQuery(now fabric.Instant, t *task, request packet.IdleQuery) {
 	request.IsDenied = !t.link.IsPermitted(t.VNI)
-	learner.SendPacket(node.DataChannel, t.link.Address, &packet.Packet{Kind: packet.KindIdleQuery, Rack: t.rack, RequestedAt: now, IdleQuery: request})
+	aging.learner.SendPacket(node.DataChannel, t.link.Address, &packet.Packet{Kind: packet.KindIdleQuery, Rack: t.rack, RequestedAt: now, IdleQuery: request})
 }
 
 // sendNotice tells the rack where the table has the VM of t. A rack that answers has superseded it, or announces it.
-func (learner *Learner) sendNotice(now fabric.Instant, t *task, record *fabric.Address) {
+func (aging *aging) sendNotice(now fabric.Instant, t *task, record *fabric.Address) {
 	notice := packet.IdleQuery{Key: t.Key}
 	switch location := record.Location(); {
 	case !t.segment.IsResolved(t.MAC):
@@ -27,14 +27,15 @@ func (learner *Learner) sendNotice(now fabric.Instant, t *task, record *fabric.A
 	case location == fabric.NoRack:
 		notice.Location = packet.LocationAbsent
 	default:
-		notice.Location, notice.Duration = packet.LocationElsewhere, max(0, learner.GetAge(now, fabric.Sequence(record.GetClaimTime())))
+		notice.Location, notice.Duration = packet.LocationElsewhere, max(0, aging.learner.GetAge(now, fabric.Sequence(record.GetClaimTime())))
 	}
 	t.notice.recordSending(now, notice.Location, record)
-	learner.sendIdleQuery(now, t, notice)
+	aging.sendIdleQuery(now, t, notice)
 }
 
 // runAgingTask probes a VM until it answers, or its rack does. It always reschedules or ends t.
-func (learner *Learner) runAgingTask(now fabric.Instant, t *task) {
+func (aging *aging) runAgingTask(now fabric.Instant, t *task) {
+	learner := aging.learner
 	record, _ := t.segment.Get(t.MAC)
 	if record.Location() != t.rack || learner.links.Find(t.rack) != t.link {
 		learner.endTask(t)
@@ -48,11 +49,11 @@ func (learner *Learner) runAgingTask(now fabric.Instant, t *task) {
 		return
 	}
 	if t.round > 0 || t.hasExpired {
-		learner.sendIdleQuery(now, t, packet.IdleQuery{Key: t.Key})
+		aging.sendIdleQuery(now, t, packet.IdleQuery{Key: t.Key})
 	}
-	learner.schedule(t, now.Add(learner.getAgingDelay(now, t)))
+	learner.schedule(t, now.Add(aging.getAgingDelay(now, t)))
 	if t.missedRoundCount++; !t.hasExpired {
-		learner.sendProbes(now, t)
+		learner.prober.sendProbes(now, t)
 	}
 }
 
@@ -61,7 +62,8 @@ const agingDelayPerTask, maxAgingDelay = 50 * time.Millisecond, 10 * time.Second
 
 // getAgingDelay returns the wait for an answer. Each VM that has left, and whose arrival waits for admission, gets an aging task. So
 // their number follows a backlog, and their rate must not.
-func (learner *Learner) getAgingDelay(now fabric.Instant, t *task) time.Duration {
+func (aging *aging) getAgingDelay(now fabric.Instant, t *task) time.Duration {
+	learner := aging.learner
 	delay := getProbeTimeout(agingStep + t.missedRoundCount/agingRounds)
 	if learner.isBacklogged(now) {
 		return max(delay, min(time.Duration(len(learner.tasks))*agingDelayPerTask, maxAgingDelay, learner.Config.AddressTimeout/agingRounds))
@@ -76,7 +78,7 @@ func (learner *Learner) ReceiveIdleReply(now fabric.Instant, l *links.Link, p *p
 	if t == nil || p.RequestedAt > now {
 		return
 	}
-	if learner.receiveNoticeAnswer(now, t, p); p.RequestedAt < t.startedAt {
+	if learner.prober.receiveNoticeAnswer(now, t, p); p.RequestedAt < t.startedAt {
 		return
 	}
 	record, _ := t.segment.Get(t.MAC)
@@ -92,13 +94,14 @@ func (learner *Learner) ReceiveIdleReply(now fabric.Instant, l *links.Link, p *p
 		learner.schedule(t, now.Add(max(getProbeTimeout(agingStep), min(remaining, learner.Config.AddressTimeout/agingRounds, packet.MaxIdleInterval))))
 	case p.IdleQuery.IsConfirmed && now.Sub(p.RequestedAt) <= links.MaxLastSeenAge && learner.IsServing && learner.IsOnline:
 		learner.Observer.ObserveConfirmation(now, t.Key, t.rack)
-		learner.withdraw(now, l, t.segment, &record, learner.getLocationEpochEnd(now, p))
+		learner.aging.withdraw(now, l, t.segment, &record, learner.aging.getLocationEpochEnd(now, p))
 	}
 }
 
 // getLocationEpochEnd limits the date in the answer p to a number that a frame from the start of the idle time could claim. The
 // rack's time may be from before a step back.
-func (learner *Learner) getLocationEpochEnd(now fabric.Instant, p *packet.Packet) fabric.Timestamp {
+func (aging *aging) getLocationEpochEnd(now fabric.Instant, p *packet.Packet) fabric.Timestamp {
+	learner := aging.learner
 	if learner.IsClockStale {
 		return 0
 	}

@@ -10,32 +10,42 @@ import (
 	"bilvane.example/evpn/internal/edge/tenants"
 )
 
+// JoinTasks holds the learning that depends on the table of an unfinished join.
+type JoinTasks struct {
+	learner *Learner
+	// joinTasks holds the tasks that started during the join of their tenant segment, among others that have ended.
+	joinTasks map[fabric.VNI][]*task
+	// joinDeletions holds the deletions whose ack depends on the table of a join.
+	joinDeletions map[localKey]packet.Announcement
+}
+
 // addJoinTask makes added wait for the record of its address.
-func (learner *Learner) addJoinTask(added *task) {
-	learner.tenants.RequireAddress(added.segment, added.MAC)
-	tasks := learner.joinTasks[added.VNI]
+func (joins *JoinTasks) addJoinTask(added *task) {
+	joins.learner.tenants.RequireAddress(added.segment, added.MAC)
+	tasks := joins.joinTasks[added.VNI]
 	if len(tasks) > 2*int(added.segment.TaskCount) {
-		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return !learner.isCurrent(t) })
+		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return !joins.learner.isCurrent(t) })
 	}
-	if learner.joinTasks == nil {
-		learner.joinTasks = map[fabric.VNI][]*task{}
+	if joins.joinTasks == nil {
+		joins.joinTasks = map[fabric.VNI][]*task{}
 	}
-	learner.joinTasks[added.VNI] = append(tasks, added)
+	joins.joinTasks[added.VNI] = append(tasks, added)
 }
 
 // addJoinDeletion keeps deletion until the join ends, because the switch may leave the tenant segment before the rack repeats it.
-func (learner *Learner) addJoinDeletion(local localKey, deletion *packet.Announcement) {
-	if learner.joinDeletions == nil {
-		learner.joinDeletions = map[localKey]packet.Announcement{}
+func (joins *JoinTasks) addJoinDeletion(local localKey, deletion *packet.Announcement) {
+	if joins.joinDeletions == nil {
+		joins.joinDeletions = map[localKey]packet.Announcement{}
 	}
-	if len(learner.joinDeletions) < taskBudget {
-		learner.joinDeletions[local] = *deletion
+	if len(joins.joinDeletions) < taskBudget {
+		joins.joinDeletions[local] = *deletion
 	}
 }
 
-func (learner *Learner) resumeJoinDeletions(now fabric.Instant, vni fabric.VNI) {
+func (joins *JoinTasks) resumeJoinDeletions(now fabric.Instant, vni fabric.VNI) {
+	learner := joins.learner
 	var keys []localKey
-	for local := range learner.joinDeletions {
+	for local := range joins.joinDeletions {
 		if local.VNI == vni {
 			keys = append(keys, local)
 		}
@@ -44,8 +54,8 @@ func (learner *Learner) resumeJoinDeletions(now fabric.Instant, vni fabric.VNI) 
 		return cmp.Or(left.Compare(right.Key), cmp.Compare(left.rack, right.rack))
 	})
 	for _, local := range keys {
-		deletion := learner.joinDeletions[local]
-		delete(learner.joinDeletions, local)
+		deletion := joins.joinDeletions[local]
+		delete(joins.joinDeletions, local)
 		if l := learner.links.Find(local.rack); l != nil && learner.IsOnline {
 			learner.receiveAnnouncement(now, l, &deletion)
 		}
@@ -53,27 +63,28 @@ func (learner *Learner) resumeJoinDeletions(now fabric.Instant, vni fabric.VNI) 
 }
 
 // ResumeJoinTasks follows the arrival of the table of tenant, or of some of its keys.
-func (learner *Learner) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segment) {
+func (joins *JoinTasks) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segment) {
+	learner := joins.learner
 	learner.neighborCache.hasBindings = learner.neighborCache.hasBindings || tenant.Bindings != nil
-	tasks := learner.joinTasks[tenant.VNI()]
-	learner.forgetJoinTasks(tenant.VNI())
+	tasks := joins.joinTasks[tenant.VNI()]
+	joins.forgetJoinTasks(tenant.VNI())
 	for _, t := range tasks {
 		if tenant.IsResolved(t.MAC) {
-			learner.resumeJoinTask(now, t)
+			joins.resumeJoinTask(now, t)
 		} else if learner.isCurrent(t) {
-			learner.addJoinTask(t)
+			joins.addJoinTask(t)
 		}
 	}
-	learner.resumeJoinDeletions(now, tenant.VNI())
+	joins.resumeJoinDeletions(now, tenant.VNI())
 }
 
 // VerifyJoinRoutes confirms the VMs again whose routes were acknowledged during a join, and reports whether there are any.
 // Only reflectors have those routes, and their racks announce them no more.
-func (learner *Learner) VerifyJoinRoutes(now fabric.Instant) (hasRoutes bool) {
-	for _, vni := range slices.Sorted(maps.Keys(learner.joinTasks)) {
-		for _, t := range slices.Clone(learner.joinTasks[vni]) {
-			if learner.isCurrent(t) && t.isAcknowledged && !t.route.Record.IsWithdrawn() {
-				learner.abandonRoute(now, t)
+func (joins *JoinTasks) VerifyJoinRoutes(now fabric.Instant) (hasRoutes bool) {
+	for _, vni := range slices.Sorted(maps.Keys(joins.joinTasks)) {
+		for _, t := range slices.Clone(joins.joinTasks[vni]) {
+			if joins.learner.isCurrent(t) && t.isAcknowledged && !t.route.Record.IsWithdrawn() {
+				joins.learner.abandonRoute(now, t)
 				hasRoutes = true
 			}
 		}
@@ -81,14 +92,15 @@ func (learner *Learner) VerifyJoinRoutes(now fabric.Instant) (hasRoutes bool) {
 	return hasRoutes
 }
 
-func (learner *Learner) forgetJoinTasks(vni fabric.VNI) {
-	if delete(learner.joinTasks, vni); len(learner.joinTasks) == 0 {
+func (joins *JoinTasks) forgetJoinTasks(vni fabric.VNI) {
+	if delete(joins.joinTasks, vni); len(joins.joinTasks) == 0 {
 		// A map keeps its largest size.
-		learner.joinTasks = nil
+		joins.joinTasks = nil
 	}
 }
 
-func (learner *Learner) resumeJoinTask(now fabric.Instant, t *task) {
+func (joins *JoinTasks) resumeJoinTask(now fabric.Instant, t *task) {
+	learner := joins.learner
 	record, isKnown := t.segment.Get(t.MAC)
 	if isKnown && learner.isCurrent(t) {
 		learner.ReviewTasks(now, &record)

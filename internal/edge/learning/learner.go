@@ -4,7 +4,6 @@ package learning
 
 import (
 	"bilvane.example/evpn/api/fabric"
-	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/feeds"
 	"bilvane.example/evpn/internal/edge/links"
@@ -29,12 +28,7 @@ type Learner struct {
 	tasks  map[localKey]*task
 	timers taskHeap
 	// filter counts the tasks by hash of their key, so most records skip the lookups in tasks.
-	filter    [2048]uint16
-	conflicts map[localKey]conflict
-	// joinTasks holds the tasks that started during the join of their tenant segment, among others that have ended.
-	joinTasks map[fabric.VNI][]*task
-	// joinDeletions holds the deletions whose ack depends on the table of a join.
-	joinDeletions map[localKey]packet.Announcement
+	filter [2048]uint16
 	// resumeAt paces runTasks after it used up its budget.
 	resumeAt fabric.Instant
 	budget   guestProbeBudget
@@ -43,27 +37,28 @@ type Learner struct {
 	peakCount     int
 	lastNonce     uint32
 
-	aging  aging
-	frozen map[localKey]frozenAddress
+	aging aging
 	// staticCheckAt is when the addresses of static tenant segments are next checked.
 	staticCheckAt fabric.Instant
-	// unrelayed holds the latest routes of unmanaged VMs that a reflector has returned.
-	unrelayed []fabric.Address
-	// frame is reused for each probe.
-	frame []byte
+	prober        prober
+	Siblings      SiblingRelay
+	Joins         JoinTasks
+	Duplicates    Duplicates
 }
 
-// MakeLearner returns a learner without tasks. prober is to be made from it.
-func MakeLearner(d *device.Device, localLinks *links.Set, selector *paths.Selector, imported *tenants.Set, reflectors *feeds.Set, neighborCache *NeighborCache) Learner {
-	return Learner{
+// InitLearner makes learner one without tasks. neighborCache is to be made from it.
+func InitLearner(learner *Learner, d *device.Device, localLinks *links.Set, selector *paths.Selector, imported *tenants.Set, reflectors *feeds.Set, neighborCache *NeighborCache) {
+	*learner = Learner{
 		components: components{d, localLinks, selector, imported, reflectors}, neighborCache: neighborCache,
-		tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{},
+		tasks: map[localKey]*task{},
+		aging: aging{learner: learner}, prober: prober{learner: learner}, Siblings: SiblingRelay{learner: learner}, Joins: JoinTasks{learner: learner},
+		Duplicates: Duplicates{learner: learner, conflicts: map[localKey]conflict{}},
 	}
 }
 
 // Advance sends the probes that are due, and returns the next deadline.
 func (learner *Learner) Advance(now fabric.Instant) fabric.Instant {
-	learner.advanceAging(now)
+	learner.aging.advanceAging(now)
 	deadline := learner.runTasks(now)
 	learner.neighborCache.advanceBindings(now)
 	learner.advertiseStaticSegments(now)

@@ -24,7 +24,7 @@ func (answer *rackAnswer) update(now fabric.Instant, fabricTime fabric.Timestamp
 
 // GetRackAnswerTime implements replica.ClientHost. A VM that the switch may not learn, or is still learning, has none.
 func (learner *Learner) GetRackAnswerTime(record *fabric.Address) fabric.Timestamp {
-	w := learner.getWatch(record.Rack)
+	w := learner.aging.getWatch(record.Rack)
 	if w == nil || !w.link.IsPermitted(record.VNI) {
 		return 0
 	}

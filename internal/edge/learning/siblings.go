@@ -12,15 +12,23 @@ import (
 
 const maxUnrelayedRoutes = 32
 
+// SiblingRelay exchanges announcements, frames and routes with the other switches of a rack.
+type SiblingRelay struct {
+	learner *Learner
+	// unrelayed holds the latest routes of unmanaged VMs that a reflector has returned.
+	unrelayed []fabric.Address
+}
+
 // RelayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
 // which this switch's routes do not reach. The LAG sends it on one link only.
-func (learner *Learner) RelayAnnouncement(now fabric.Instant, l *links.Link, key fabric.Key, p *packet.Packet) {
+func (relay *SiblingRelay) RelayAnnouncement(now fabric.Instant, l *links.Link, key fabric.Key, p *packet.Packet) {
+	learner := relay.learner
 	// For a repeat, a reachable sibling has the record already, and has uploaded it to its other components.
-	isOverdue := learner.isLearningOverdue(now, l, key)
+	isOverdue := relay.isLearningOverdue(now, l, key)
 	isSufficient := (learner.IsMeshComplete() || p.IsRepeat) && !isOverdue
 	for r := range learner.paths.ListSiblings(l.Rack) {
 		if !isSufficient || !r.IsReachable() {
-			learner.relayFrame(now, r, l, p, learner.IsOnline && r.IsReachable() && !isOverdue)
+			relay.relayFrame(now, r, l, p, learner.IsOnline && r.IsReachable() && !isOverdue)
 			// A missed echo starts an isolation check, whose result may move the announcements to that sibling's link.
 			learner.paths.RequestEcho(now, r, learner.Config.BFDInterval)
 		}
@@ -28,12 +36,13 @@ func (learner *Learner) RelayAnnouncement(now fabric.Instant, l *links.Link, key
 }
 
 // isLearningOverdue reports whether the probes of key have had no answer. They may be lost or delayed, while a sibling's are not.
-func (learner *Learner) isLearningOverdue(now fabric.Instant, l *links.Link, key fabric.Key) bool {
-	t := learner.tasks[localKey{key, l.Rack}]
-	return t != nil && t.purpose == purposeLearn && t.hasLostReplies && !learner.isBacklogged(now)
+func (relay *SiblingRelay) isLearningOverdue(now fabric.Instant, l *links.Link, key fabric.Key) bool {
+	t := relay.learner.tasks[localKey{key, l.Rack}]
+	return t != nil && t.purpose == purposeLearn && t.hasLostReplies && !relay.learner.isBacklogged(now)
 }
 
-func (learner *Learner) relayFrame(now fabric.Instant, sibling *paths.Remote, l *links.Link, p *packet.Packet, isOptional bool) {
+func (relay *SiblingRelay) relayFrame(now fabric.Instant, sibling *paths.Remote, l *links.Link, p *packet.Packet, isOptional bool) {
+	learner := relay.learner
 	seen, date := learner.getLastSeen(now, l, p), p.LastSeen
 	date.SeenAt = seen.seenAt
 	learner.SendPacket(node.DataChannel, sibling.Endpoint, &packet.Packet{
@@ -43,7 +52,8 @@ func (learner *Learner) relayFrame(now fabric.Instant, sibling *paths.Remote, l 
 }
 
 // ReceiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.
-func (learner *Learner) ReceiveRelayedFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
+func (relay *SiblingRelay) ReceiveRelayedFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	learner := relay.learner
 	if p.IsOptional && learner.feeds.IsHeardOnEverySide(p.Sender) {
 		// Each sibling would take a number of its own, and every number goes to the whole fabric.
 		return
@@ -57,35 +67,36 @@ func (learner *Learner) ReceiveRelayedFrame(now fabric.Instant, l *links.Link, p
 }
 
 // rememberRoute runs when a reflector has returned the route of t, so an isolated switch relays nothing.
-func (learner *Learner) rememberRoute(t *task) {
+func (relay *SiblingRelay) rememberRoute(t *task) {
 	if !t.isManaged && !t.route.Record.IsWithdrawn() {
-		learner.unrelayed = append(learner.unrelayed[max(0, len(learner.unrelayed)+1-maxUnrelayedRoutes):], t.route.Record)
+		relay.unrelayed = append(relay.unrelayed[max(0, len(relay.unrelayed)+1-maxUnrelayedRoutes):], t.route.Record)
 	}
 }
 
 // RelayRoutes passes each recent route to the siblings, once they may have reflectors that it has not
 // reached. A partition is detected only after some routes have been sent into it, and a sibling's own
 // probe fails if the VM has left or the rack does not send on its link.
-func (learner *Learner) RelayRoutes(now fabric.Instant) {
-	if len(learner.unrelayed) == 0 {
+func (relay *SiblingRelay) RelayRoutes(now fabric.Instant) {
+	learner := relay.learner
+	if len(relay.unrelayed) == 0 {
 		return
 	}
 	isMeshComplete := learner.IsMeshComplete()
-	learner.unrelayed = slices.DeleteFunc(learner.unrelayed, func(route fabric.Address) bool {
+	relay.unrelayed = slices.DeleteFunc(relay.unrelayed, func(route fabric.Address) bool {
 		l := learner.links.Find(route.Rack)
-		if l == nil || !learner.isRecentRoute(now, route.Sequence) {
+		if l == nil || !relay.isRecentRoute(now, route.Sequence) {
 			return true
 		}
 		if isMeshComplete && !learner.paths.FindRack(l.Rack).HasUnreachableMember() {
 			return false
 		}
-		relay := packet.Packet{
+		message := packet.Packet{
 			Kind: packet.KindRouteRelay, Sender: learner.Config.RouterID, Rack: l.Rack,
 			Announcements: []packet.Announcement{{Key: route.Key, Sequence: route.Sequence, IP: route.IP}},
 		}
 		for r := range learner.paths.ListSiblings(l.Rack) {
 			if !learner.isBacklogged(now) {
-				learner.SendPacket(node.DataChannel, r.Endpoint, &relay)
+				learner.SendPacket(node.DataChannel, r.Endpoint, &message)
 			}
 		}
 		return true
@@ -93,20 +104,21 @@ func (learner *Learner) RelayRoutes(now fabric.Instant) {
 }
 
 // isRecentRoute is false for a route that has waited in a socket for so long that it could outlive its withdrawal.
-func (learner *Learner) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) bool {
-	return learner.GetAge(now, sequence).Abs() <= links.MaxLastSeenAge
+func (relay *SiblingRelay) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) bool {
+	return relay.learner.GetAge(now, sequence).Abs() <= links.MaxLastSeenAge
 }
 
 // ReceiveRelayedRoutes passes a sibling's routes to every feed, because the active one may be beyond the
 // partition that the sibling has detected first. A switch without reflectors drops them.
-func (learner *Learner) ReceiveRelayedRoutes(now fabric.Instant, sender *paths.Remote, p *packet.Packet) {
+func (relay *SiblingRelay) ReceiveRelayedRoutes(now fabric.Instant, sender *paths.Remote, p *packet.Packet) {
+	learner := relay.learner
 	l := learner.links.Find(p.Rack)
 	if l == nil || !learner.paths.FindRack(l.Rack).HasMember(sender) {
 		learner.Drops[node.DropUnknownSource]++
 		return
 	}
 	for _, route := range p.Announcements {
-		if !learner.IsOnline || route.IsDeleted || !learner.isRecentRoute(now, route.Sequence) || !learner.links.AdmitSegment(now, l, route.VNI) {
+		if !learner.IsOnline || route.IsDeleted || !relay.isRecentRoute(now, route.Sequence) || !learner.links.AdmitSegment(now, l, route.VNI) {
 			continue
 		}
 		tenant := learner.tenants.Join(now, route.VNI)

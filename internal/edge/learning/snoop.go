@@ -176,7 +176,7 @@ func (learner *Learner) resumeLookups(now fabric.Instant, tenant *tenants.Segmen
 	for _, l := range learner.links.List() {
 		if t := learner.tasks[localKey{key, l.Rack}]; t != nil && t.isAwaitingIP && t.ip == 0 {
 			t.isAwaitingIP, t.round = false, 0
-			learner.startProbing(now, t)
+			learner.prober.startProbing(now, t)
 		}
 	}
 }

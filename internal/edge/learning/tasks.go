@@ -136,7 +136,7 @@ func (learner *Learner) startTask(l *links.Link, tenant *tenants.Segment, key fa
 	learner.peakCount = max(learner.peakCount, len(learner.tasks))
 	tenant.TaskCount++
 	if !tenant.IsResolved(key.MAC) {
-		learner.addJoinTask(t)
+		learner.Joins.addJoinTask(t)
 	}
 	*learner.getFilterSlot(key)++
 	return t
@@ -149,7 +149,7 @@ func (learner *Learner) endTask(t *task) {
 	t.route.Cancel()
 	delete(learner.tasks, t.localKey)
 	if t.segment.TaskCount--; t.segment.TaskCount == 0 {
-		learner.forgetJoinTasks(t.VNI)
+		learner.Joins.forgetJoinTasks(t.VNI)
 	}
 	*learner.getFilterSlot(t.Key)--
 	if len(learner.tasks) == 0 && learner.peakCount > taskBudget {
@@ -194,7 +194,7 @@ func (learner *Learner) runTasks(now fabric.Instant) fabric.Instant {
 		if now < learner.resumeAt {
 			return learner.resumeAt
 		}
-		learner.runProbeTask(now, learner.timers[0])
+		learner.prober.runProbeTask(now, learner.timers[0])
 	}
 	if len(learner.timers) > 0 && learner.timers[0].isAwaitingClock {
 		return learner.timers[0].dueAt

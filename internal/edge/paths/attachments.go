@@ -9,9 +9,9 @@ import (
 
 // hasTimeRegressed reports whether only the held version is from the future. Fabric time goes back if
 // every connected node restarts with a wall clock in the past, and no switch then goes above held.
-func (s *Selector) hasTimeRegressed(now fabric.Instant, held, received fabric.Sequence) bool {
-	limit := fabric.Sequence(s.Clock.Read(now).Add(time.Second))
-	return s.HasTable && held > limit && received <= limit
+func (topology *topology) hasTimeRegressed(now fabric.Instant, held, received fabric.Sequence) bool {
+	limit := fabric.Sequence(topology.selector.Clock.Read(now).Add(time.Second))
+	return topology.selector.HasTable && held > limit && received <= limit
 }
 
 // OutdateAttachments follows a jump back of fabric time. The next other version of each remote link replaces the held one.
@@ -28,7 +28,7 @@ func (s *Selector) OutdateAttachments() {
 // ApplyAttachment merges record by its version, and selects the next hops of its rack again.
 func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment) {
 	if record.IsRemoved {
-		s.applyRemoval(now, record)
+		s.topology.applyRemoval(now, record)
 		return
 	}
 	rack := s.topology.getOrCreateRack(record.Rack)
@@ -44,7 +44,7 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 		rack.members, r.racks = slices.Insert(rack.members, index, member{remote: r, id: r.ID}), append(r.racks, rack)
 	}
 	m := &rack.members[index]
-	if record.Sequence < m.sequence && !m.isOutdated && !s.hasTimeRegressed(now, m.sequence, record.Sequence) || record.Sequence == m.sequence && record.State >= m.state && m.sequence != 0 {
+	if record.Sequence < m.sequence && !m.isOutdated && !s.topology.hasTimeRegressed(now, m.sequence, record.Sequence) || record.Sequence == m.sequence && record.State >= m.state && m.sequence != 0 {
 		return
 	}
 	r := m.remote
@@ -57,7 +57,7 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 		s.onLocalAttachment(rack.ID)
 	}
 	m.sequence, m.state, m.isUntested, m.isExpired, m.isOutdated = record.Sequence, record.State, record.IsUntested, record.IsExpired, false
-	s.updateExpiry(now, rack)
+	s.topology.updateExpiry(now, rack)
 	if record.Sequence >= r.endpointSequence {
 		r.Endpoint, r.endpointSequence = record.Endpoint, record.Sequence
 	}
@@ -67,13 +67,13 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 	}
 	m.hasLossyLink = false
 	s.forgetAnswer(rack, r)
-	s.updateNextHops(now, rack)
+	s.topology.updateNextHops(now, rack)
 }
 
 // applyRemoval takes the link of record out of its rack, so that no other code has to skip it.
-func (s *Selector) applyRemoval(now fabric.Instant, record *fabric.Attachment) {
-	t, key := &s.topology, LinkID{record.Rack, record.Switch}
-	rack, previous := t.getOrCreateRack(record.Rack), t.removed[key]
+func (topology *topology) applyRemoval(now fabric.Instant, record *fabric.Attachment) {
+	key := LinkID{record.Rack, record.Switch}
+	rack, previous := topology.getOrCreateRack(record.Rack), topology.removed[key]
 	index := slices.IndexFunc(rack.members, func(m member) bool { return m.id == record.Switch })
 	if index >= 0 {
 		previous = rack.members[index].sequence
@@ -81,33 +81,33 @@ func (s *Selector) applyRemoval(now fabric.Instant, record *fabric.Attachment) {
 	if record.Sequence <= previous {
 		return
 	}
-	if t.removed == nil {
-		t.removed = map[LinkID]fabric.Sequence{}
+	if topology.removed == nil {
+		topology.removed = map[LinkID]fabric.Sequence{}
 	}
-	t.removed[key] = record.Sequence
-	t.digest.Replace(record.Rack, record.Switch, previous, record.Sequence)
+	topology.removed[key] = record.Sequence
+	topology.digest.Replace(record.Rack, record.Switch, previous, record.Sequence)
 	if index >= 0 {
-		s.deleteMember(now, rack, index)
+		topology.deleteMember(now, rack, index)
 	}
 }
 
-func (s *Selector) deleteMember(now fabric.Instant, rack *Rack, index int) {
+func (topology *topology) deleteMember(now fabric.Instant, rack *Rack, index int) {
 	m := &rack.members[index]
 	m.state, m.remote.racks = fabric.LinkDown, slices.DeleteFunc(m.remote.racks, func(other *Rack) bool { return other == rack })
-	s.updateNextHops(now, rack)
+	topology.updateNextHops(now, rack)
 	rack.members = slices.Delete(rack.members, index, index+1)
-	s.updateExpiry(now, rack)
+	topology.updateExpiry(now, rack)
 }
 
 // forgetRemoval reports whether record, of a link that is no member of its rack, supersedes any removal of that link.
-func (t *topology) forgetRemoval(record *fabric.Attachment) bool {
+func (topology *topology) forgetRemoval(record *fabric.Attachment) bool {
 	key := LinkID{record.Rack, record.Switch}
-	sequence, isRemoved := t.removed[key]
+	sequence, isRemoved := topology.removed[key]
 	if isRemoved && record.Sequence <= sequence {
 		return false
 	}
-	t.digest.Replace(record.Rack, record.Switch, sequence, 0)
-	delete(t.removed, key)
+	topology.digest.Replace(record.Rack, record.Switch, sequence, 0)
+	delete(topology.removed, key)
 	return true
 }
 

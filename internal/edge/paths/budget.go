@@ -52,15 +52,15 @@ type roundBudget struct {
 }
 
 // startRound sends next, or queues it if the budget of its class is spent.
-func (s *Selector) startRound(now fabric.Instant, key roundKey, next round) {
-	budget := &s.search.budget
+func (finder *pathState) startRound(now fabric.Instant, key roundKey, next round) {
+	budget := &finder.budget
 	queue, limit := &budget.urgent, probeBudget
 	if key.class.isBackground() {
 		queue, limit = &budget.background, probeBudget/2
 	}
 	switch previous, isWaiting := budget.waiting[key]; {
 	case budget.requestCount < limit:
-		s.sendRound(now, key.rack, next)
+		finder.sendRound(now, key.rack, next)
 	case isWaiting:
 		next.includesRelays = next.includesRelays || previous.includesRelays
 		budget.waiting[key] = next
@@ -74,20 +74,20 @@ func (s *Selector) startRound(now fabric.Instant, key roundKey, next round) {
 }
 
 // renewBudget starts a new interval with the rounds that wait.
-func (s *Selector) renewBudget(now fabric.Instant) {
-	budget := &s.search.budget
-	budget.requestCount, budget.intervalEnd = 0, now.Add(s.Config.BFDInterval)
-	s.sendWaitingRounds(now, &budget.background, probeBudget/2)
-	s.sendWaitingRounds(now, &budget.urgent, probeBudget)
+func (finder *pathState) renewBudget(now fabric.Instant) {
+	budget := &finder.budget
+	budget.requestCount, budget.intervalEnd = 0, now.Add(finder.selector.Config.BFDInterval)
+	finder.sendWaitingRounds(now, &budget.background, probeBudget/2)
+	finder.sendWaitingRounds(now, &budget.urgent, probeBudget)
 }
 
 // sendWaitingRounds skips a round whose frame can no longer be held, or that another class has sent since.
-func (s *Selector) sendWaitingRounds(now fabric.Instant, queue *fabric.FairQueue[roundClass, roundKey], limit int) {
-	for budget := &s.search.budget; queue.Count() > 0 && budget.requestCount < limit; {
+func (finder *pathState) sendWaitingRounds(now fabric.Instant, queue *fabric.FairQueue[roundClass, roundKey], limit int) {
+	for budget := &finder.budget; queue.Count() > 0 && budget.requestCount < limit; {
 		key := queue.Pop()
-		next, search := budget.waiting[key], s.search.searches[key.rack.ID]
+		next, search := budget.waiting[key], finder.searches[key.rack.ID]
 		if delete(budget.waiting, key); search != nil && search.probedAt < next.neededAt && now.Sub(next.neededAt) < MaxHoldTime {
-			s.sendRound(now, key.rack, next)
+			finder.sendRound(now, key.rack, next)
 		}
 	}
 }

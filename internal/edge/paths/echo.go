@@ -65,6 +65,7 @@ func (t *tunnel) forgetFailure() {
 }
 
 type echoState struct {
+	selector *Selector
 	// watched holds the switches with an unanswered request, a failure, a loss or a proof.
 	watched []*Remote
 	// scanAt is the earliest next scan of watched.
@@ -73,7 +74,7 @@ type echoState struct {
 
 // takeEchoToken returns the token to put in a packet for r, or zero if one was sent within interval.
 // frameSize is that of the packet's frame or padding.
-func (s *Selector) takeEchoToken(now fabric.Instant, r *Remote, interval time.Duration, frameSize int) uint64 {
+func (echo *echoState) takeEchoToken(now fabric.Instant, r *Remote, interval time.Duration, frameSize int) uint64 {
 	t := &r.tunnel
 	if now.Sub(t.GetRequestTime()) < interval {
 		return 0
@@ -81,21 +82,21 @@ func (s *Selector) takeEchoToken(now fabric.Instant, r *Remote, interval time.Du
 	t.RecordRequest(now, frameSize)
 	t.requestCount = min(t.requestCount, 100) + 1
 	if !t.isWatched {
-		t.isWatched, s.echo.watched = true, append(s.echo.watched, r)
+		t.isWatched, echo.watched = true, append(echo.watched, r)
 	}
 	return uint64(now)
 }
 
-func (s *Selector) getRoundTrip(r *Remote) time.Duration {
-	return r.tunnel.GetRoundTrip(s.DefaultRoundTrip)
+func (echo *echoState) getRoundTrip(r *Remote) time.Duration {
+	return r.tunnel.GetRoundTrip(echo.selector.DefaultRoundTrip)
 }
 
 // getDepartureTime returns when a request of sentAt has left for r, which is later if it has waited for a handshake.
-func (s *Selector) getDepartureTime(r *Remote, sentAt fabric.Instant) fabric.Instant {
-	if s.Sealing == nil {
+func (echo *echoState) getDepartureTime(r *Remote, sentAt fabric.Instant) fabric.Instant {
+	if echo.selector.Sealing == nil {
 		return sentAt
 	}
-	return max(sentAt, s.Sealing.GetHandshakeTime(r.Endpoint))
+	return max(sentAt, echo.selector.Sealing.GetHandshakeTime(r.Endpoint))
 }
 
 // RetestTunnels tests the failed tunnels to the members of rack, and with includesUnreachable, those
@@ -109,7 +110,7 @@ func (s *Selector) RetestTunnels(now fabric.Instant, rack *Rack, p *packet.Packe
 		if r := m.remote; m.isSpare() && m.id != p.Ingress && (r.IsReachable() && r.tunnel.hasFailed() || !r.IsReachable() && includesUnreachable) {
 			if r.tunnel.retestedAt = now; r.tunnel.isIdle {
 				r.tunnel.isIdle = false
-				s.updateRacksOf(now, r)
+				s.topology.updateRacksOf(now, r)
 			}
 			s.RequestEcho(now, r, interval)
 		}
@@ -118,13 +119,13 @@ func (s *Selector) RetestTunnels(now fabric.Instant, rack *Rack, p *packet.Packe
 
 // RequestEcho tests the tunnel to r without a frame, at most once per interval.
 func (s *Selector) RequestEcho(now fabric.Instant, r *Remote, interval time.Duration) {
-	if token := s.takeEchoToken(now, r, interval, 0); token != 0 {
-		s.sendEchoRequest(node.DataChannel, r, token)
+	if token := s.echo.takeEchoToken(now, r, interval, 0); token != 0 {
+		s.echo.sendEchoRequest(node.DataChannel, r, token)
 	}
 }
 
-func (s *Selector) sendEchoRequest(channel node.Channel, r *Remote, token uint64) {
-	s.SendPacket(channel, r.Endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.Config.RouterID, EchoToken: token})
+func (echo *echoState) sendEchoRequest(channel node.Channel, r *Remote, token uint64) {
+	echo.selector.SendPacket(channel, r.Endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: echo.selector.Config.RouterID, EchoToken: token})
 }
 
 // ReceiveEchoReply handles the answer of r to the request with token.
@@ -138,7 +139,7 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 	maxRoundTrip := max(tuning.MaxRoundTrip, s.DefaultRoundTrip+bfd.DetectMultiplier*config.DefaultBFDInterval)
 	// An idle switch reads the liveness channel only once per BFD interval, at either end.
 	maxRoundTrip += 2 * max(0, s.Config.BFDInterval-config.DefaultBFDInterval)
-	if now.Sub(sentAt) > maxRoundTrip && now.Sub(s.getDepartureTime(r, sentAt)) > maxRoundTrip {
+	if now.Sub(sentAt) > maxRoundTrip && now.Sub(s.echo.getDepartureTime(r, sentAt)) > maxRoundTrip {
 		// A pause of either end has delayed the reply.
 		return
 	}
@@ -154,14 +155,14 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 		t.hasUnansweredFrame = false
 	}
 	if !wasUsable {
-		s.updateRacksOf(now, r)
+		s.topology.updateRacksOf(now, r)
 	}
 }
 
 // AdvanceEchoes runs the timers of the tunnels and of the isolation check, and returns the next deadline.
 func (s *Selector) AdvanceEchoes(now fabric.Instant, gracePeriod bfd.GracePeriod) fabric.Instant {
 	if now < s.echo.scanAt {
-		return min(s.echo.scanAt, s.advanceIsolationCheck(now, gracePeriod))
+		return min(s.echo.scanAt, s.isolationCheck.advanceIsolationCheck(now, gracePeriod))
 	}
 	deadline := fabric.Never
 	// What the loop appends to watched has just been asked, and so has no deadline yet.
@@ -169,25 +170,26 @@ func (s *Selector) AdvanceEchoes(now fabric.Instant, gracePeriod bfd.GracePeriod
 		if ahead := index + scanPrefetchDistance; ahead < len(s.echo.watched) {
 			table.Prefetch(s.echo.watched[ahead])
 		}
-		deadline = min(deadline, s.watchTunnel(now, gracePeriod, r))
+		deadline = min(deadline, s.echo.watchTunnel(now, gracePeriod, r))
 	}
 	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *Remote) bool { return !r.tunnel.isWatched })
 	s.echo.scanAt = min(deadline, now.Add(time.Duration(len(s.echo.watched)/scanBatchSize)*scanPause))
-	deadline = min(deadline, s.advanceIsolationCheck(now, gracePeriod))
-	s.sendFailureNotice(now)
+	deadline = min(deadline, s.isolationCheck.advanceIsolationCheck(now, gracePeriod))
+	s.notices.sendFailureNotice(now)
 	return deadline
 }
 
 // watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
-func (s *Selector) watchTunnel(now fabric.Instant, gracePeriod bfd.GracePeriod, r *Remote) fabric.Instant {
+func (echo *echoState) watchTunnel(now fabric.Instant, gracePeriod bfd.GracePeriod, r *Remote) fabric.Instant {
+	s := echo.selector
 	t, interval := &r.tunnel, s.Config.BFDInterval
 	if t.isVerified && now.Sub(t.verifiedAt) >= AnswerLifetime+gracePeriod.Slack {
 		// No reflector will report this switch's failure, and sparse traffic detects it too late.
 		t.isVerified = false
-		s.updateRacksOf(now, r)
+		s.topology.updateRacksOf(now, r)
 	}
 	if t.hasFailed() {
-		s.watchFailedTunnel(now, r)
+		echo.watchFailedTunnel(now, r)
 	}
 	if t.hasFailed() || t.GetUnansweredTime() == 0 {
 		if !t.hasFailed() && t.AwaitsProof() {
@@ -196,12 +198,12 @@ func (s *Selector) watchTunnel(now fabric.Instant, gracePeriod bfd.GracePeriod, 
 		t.isWatched = t.hasFailed() || t.isVerified || t.AwaitsProof()
 		return fabric.Never
 	}
-	roundTrip := s.getRoundTrip(r)
+	roundTrip := echo.getRoundTrip(r)
 	timeout := min(roundTrip, s.DefaultRoundTrip+toleratedDelayIntervals*interval) + interval + gracePeriod.Slack
 	if t.GetHealth(now, s.DefaultRoundTrip); now < t.GetUnansweredTime().Add(timeout) {
 		return fabric.Never
 	}
-	departedAt := s.getDepartureTime(r, t.GetUnansweredTime())
+	departedAt := echo.getDepartureTime(r, t.GetUnansweredTime())
 	overdueAt := departedAt.Add(timeout)
 	if now < overdueAt {
 		return fabric.Never
@@ -213,11 +215,11 @@ func (s *Selector) watchTunnel(now fabric.Instant, gracePeriod bfd.GracePeriod, 
 		}
 		t.state, t.isVerified, t.retestedAt = tunnelFailed, false, now
 		s.Counters.TunnelFailures++
-		s.startIsolationCheck(now)
-		s.suspectSibling(r)
-		s.testAlternatives(now, r)
+		s.isolationCheck.startIsolationCheck(now)
+		s.notices.suspectSibling(r)
+		echo.testAlternatives(now, r)
 		s.Observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.ID})
-		s.updateRacksOf(now, r)
+		s.topology.updateRacksOf(now, r)
 		return fabric.Never
 	}
 	s.RequestEcho(now, r, interval*3/4)
@@ -226,7 +228,7 @@ func (s *Selector) watchTunnel(now fabric.Instant, gracePeriod bfd.GracePeriod, 
 		return t.GetRequestTime().Add(interval * 3 / 4)
 	}
 	t.state, s.isolationCheck.missedAt = tunnelOverdue, now
-	s.requestIsolationCheck(now)
+	s.isolationCheck.requestIsolationCheck(now)
 	if repeatAt := t.GetRequestTime().Add(interval * 3 / 4); repeatAt < failsAt || now >= failsAt {
 		return repeatAt
 	}
@@ -235,7 +237,8 @@ func (s *Selector) watchTunnel(now fabric.Instant, gracePeriod bfd.GracePeriod, 
 
 // testAlternatives tests the switches that take over the frames which the tunnel to failed has lost. One partition often
 // affects them too, and a sparse flow would lose a frame to each. Their tests carry no frame, so they cause no further ones.
-func (s *Selector) testAlternatives(now fabric.Instant, failed *Remote) {
+func (echo *echoState) testAlternatives(now fabric.Instant, failed *Remote) {
+	s := echo.selector
 	if !failed.tunnel.hasUnansweredFrame {
 		return
 	}
@@ -250,25 +253,26 @@ func (s *Selector) testAlternatives(now fabric.Instant, failed *Remote) {
 }
 
 // watchFailedTunnel keeps the failure until an answer ends it: a sparse flow would otherwise lose each of its frames.
-func (s *Selector) watchFailedTunnel(now fabric.Instant, r *Remote) {
+func (echo *echoState) watchFailedTunnel(now fabric.Instant, r *Remote) {
+	s := echo.selector
 	switch t := &r.tunnel; {
 	case r.IsReachable() && !r.isRetired():
 		if s.RequestEcho(now, r, tuning.PathHoldDown); !t.isIdle && now.Sub(t.retestedAt) > tuning.PathHoldDown {
 			t.isIdle = true
-			s.updateRacksOf(now, r)
+			s.topology.updateRacksOf(now, r)
 		}
 	case now.Sub(max(t.retestedAt, t.GetRequestTime())) > tuning.PathHoldDown:
 		// A switch that no reflector hears must answer before it is a next hop anyway.
 		t.ForgetLoss()
 		t.forgetFailure()
-		s.updateRacksOf(now, r)
+		s.topology.updateRacksOf(now, r)
 	}
 }
 
 // TunnelFrame sends p to r, with an echo request if one is due.
 func (s *Selector) TunnelFrame(now fabric.Instant, r *Remote, p *packet.Packet) {
 	if p.EchoToken = 0; r.tunnel.IsRequestDue(now) {
-		p.EchoToken, r.tunnel.hasUnansweredFrame = s.takeEchoToken(now, r, 0, len(p.Frame)), true
+		p.EchoToken, r.tunnel.hasUnansweredFrame = s.echo.takeEchoToken(now, r, 0, len(p.Frame)), true
 	}
 	p.Sender, p.IsRedirected, p.IsManaged = s.Config.RouterID, p.Ingress != s.Config.RouterID, false
 	if p.IsRedirected {

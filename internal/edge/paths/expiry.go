@@ -24,12 +24,11 @@ func (rack *Rack) listLinks(own *fabric.Attachment) iter.Seq[fabric.Attachment] 
 	}
 }
 
-func (s *Selector) updateExpiry(now fabric.Instant, rack *Rack) {
-	t := &s.topology
-	mayBeExpired := t.expired.Contains(rack.ID) || slices.ContainsFunc(rack.members, func(m member) bool { return m.isExpired })
-	if mayBeExpired && t.expired.Update(rack.ID, rack.listLinks(nil)) {
-		t.expiryVersion++
-		s.Observer.ObserveExpiry(now, rack.ID, t.expired.Contains(rack.ID))
+func (topology *topology) updateExpiry(now fabric.Instant, rack *Rack) {
+	mayBeExpired := topology.expired.Contains(rack.ID) || slices.ContainsFunc(rack.members, func(m member) bool { return m.isExpired })
+	if mayBeExpired && topology.expired.Update(rack.ID, rack.listLinks(nil)) {
+		topology.expiryVersion++
+		topology.selector.Observer.ObserveExpiry(now, rack.ID, topology.expired.Contains(rack.ID))
 	}
 }
 

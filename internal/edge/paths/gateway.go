@@ -28,7 +28,7 @@ func (s *Selector) RelayGatewayRequest(from fabric.Endpoint, p *packet.Packet) b
 	}
 	if rack := s.topology.racks.Get(p.Rack); rack != nil && !rack.IsThirdParty() {
 		p.Sender, p.IsRelayed = s.Config.RouterID, false
-		s.relayPathRequest(rack, nil, p)
+		s.search.relayPathRequest(rack, nil, p)
 	}
 	return true
 }

@@ -22,6 +22,7 @@ const (
 // isolationCheck decides whether a missed echo is this switch's own fault. It asks a random sample of all
 // switches, because one answer would not do: a few switches can be cut off together.
 type isolationCheck struct {
+	selector *Selector
 	// silent holds the witnesses that have not answered. The check runs until two thirds of
 	// witnessCount have.
 	silent       []*Remote
@@ -42,40 +43,39 @@ type isolationCheck struct {
 }
 
 // measureReach returns the result of the answers so far.
-func (v *isolationCheck) measureReach() links.Reach {
-	switch answerCount := v.witnessCount - len(v.silent); {
-	case 3*answerCount >= 2*v.witnessCount:
+func (check *isolationCheck) measureReach() links.Reach {
+	switch answerCount := check.witnessCount - len(check.silent); {
+	case 3*answerCount >= 2*check.witnessCount:
 		return links.ReachTwoThirds
-	case 2*answerCount >= v.witnessCount:
+	case 2*answerCount >= check.witnessCount:
 		return links.ReachHalf
-	case 3*answerCount >= v.witnessCount:
+	case 3*answerCount >= check.witnessCount:
 		return links.ReachThird
-	case v.hasAnswer:
+	case check.hasAnswer:
 		return links.ReachSome
 	}
 	return links.ReachNone
 }
 
-func (v *isolationCheck) countAnswer(r *Remote, sentAt fabric.Instant) {
-	v.backgroundDeadline = 0
-	if sentAt < v.startedAt {
+func (check *isolationCheck) countAnswer(r *Remote, sentAt fabric.Instant) {
+	check.backgroundDeadline = 0
+	if sentAt < check.startedAt {
 		return
 	}
-	v.hasAnswer = true
-	if index := slices.Index(v.silent, r); index >= 0 {
-		v.silent = slices.Delete(v.silent, index, index+1)
+	check.hasAnswer = true
+	if index := slices.Index(check.silent, r); index >= 0 {
+		check.silent = slices.Delete(check.silent, index, index+1)
 	}
-	measured := v.measureReach()
-	v.reach, v.isRunning = min(v.reach, measured), v.isRunning && measured != links.ReachTwoThirds
+	measured := check.measureReach()
+	check.reach, check.isRunning = min(check.reach, measured), check.isRunning && measured != links.ReachTwoThirds
 }
 
 // countHandshakes takes the reply to a hello for the answer of its witness. Most witnesses have no session, and their
 // echoes would need two round trips, which is longer than the isolation check waits.
-func (s *Selector) countHandshakes() {
-	v := &s.isolationCheck
-	for index := len(v.silent) - 1; index >= 0 && v.isRunning && s.Sealing != nil; index-- {
-		if witness := v.silent[index]; s.Sealing.GetHandshakeTime(witness.Endpoint) > v.startedAt {
-			v.countAnswer(witness, v.startedAt)
+func (check *isolationCheck) countHandshakes() {
+	for index := len(check.silent) - 1; index >= 0 && check.isRunning && check.selector.Sealing != nil; index-- {
+		if witness := check.silent[index]; check.selector.Sealing.GetHandshakeTime(witness.Endpoint) > check.startedAt {
+			check.countAnswer(witness, check.startedAt)
 		}
 	}
 }
@@ -84,13 +84,13 @@ func (s *Selector) countHandshakes() {
 func (r *Remote) isRetired() bool { return len(r.racks) == 0 && r.Endpoint.Port != 0 }
 
 // drawSample overwrites buffer with up to sampleSize other switches, by Floyd's algorithm.
-func (s *Selector) drawSample(buffer []*Remote) []*Remote {
-	sample, remotes := buffer[:0], s.topology.remoteList
+func (check *isolationCheck) drawSample(buffer []*Remote) []*Remote {
+	sample, remotes := buffer[:0], check.selector.topology.remoteList
 	if slices.ContainsFunc(remotes, (*Remote).isRetired) {
 		remotes = slices.DeleteFunc(slices.Clone(remotes), (*Remote).isRetired)
 	}
 	for limit := max(0, len(remotes)-sampleSize); limit < len(remotes); limit++ {
-		drawn := remotes[s.Random.IntN(limit+1)]
+		drawn := remotes[check.selector.Random.IntN(limit+1)]
 		if slices.Contains(sample, drawn) {
 			drawn = remotes[limit]
 		}
@@ -100,79 +100,79 @@ func (s *Selector) drawSample(buffer []*Remote) []*Remote {
 }
 
 // startIsolationCheck does nothing while an isolation check runs.
-func (s *Selector) startIsolationCheck(now fabric.Instant) {
-	v := &s.isolationCheck
-	if v.isRunning {
+func (check *isolationCheck) startIsolationCheck(now fabric.Instant) {
+	if check.isRunning {
 		return
 	}
-	v.silent = s.drawSample(v.silent)
-	if !slices.ContainsFunc(s.topology.remoteList, func(r *Remote) bool { return len(r.racks) > 0 && r.Endpoint.Port != 0 }) {
-		v.reach = links.ReachTwoThirds
+	check.silent = check.drawSample(check.silent)
+	if !slices.ContainsFunc(check.selector.topology.remoteList, func(r *Remote) bool { return len(r.racks) > 0 && r.Endpoint.Port != 0 }) {
+		check.reach = links.ReachTwoThirds
 	}
-	v.witnessCount, v.isRunning, v.hasAnswer, v.round, v.startedAt, v.dueAt = len(v.silent), len(v.silent) > 0, false, 0, now, now
+	check.witnessCount, check.isRunning, check.hasAnswer, check.round, check.startedAt, check.dueAt = len(check.silent), len(check.silent) > 0, false, 0, now, now
 }
 
-func (s *Selector) advanceIsolationCheck(now fabric.Instant, gracePeriod bfd.GracePeriod) fabric.Instant {
-	v, interval := &s.isolationCheck, s.Config.BFDInterval
-	if now >= v.backgroundAt {
-		v.backgroundAt = now.Add(BackgroundIntervals * interval)
-		if witness := s.drawWitness(true); witness != nil && !s.topology.hasView {
+func (check *isolationCheck) advanceIsolationCheck(now fabric.Instant, gracePeriod bfd.GracePeriod) fabric.Instant {
+	s := check.selector
+	interval := s.Config.BFDInterval
+	if now >= check.backgroundAt {
+		check.backgroundAt = now.Add(BackgroundIntervals * interval)
+		if witness := check.drawWitness(true); witness != nil && !s.topology.hasView {
 			s.RequestEcho(now, witness, interval)
 		} else if witness != nil {
 			// Both ends read this exchange on their own ticks, so it wakes nobody.
-			s.sendEchoRequest(node.LivenessChannel, witness, uint64(now))
-			v.backgroundDeadline = now.Add(s.DefaultRoundTrip + 2*interval + gracePeriod.Slack)
+			s.echo.sendEchoRequest(node.LivenessChannel, witness, uint64(now))
+			check.backgroundDeadline = now.Add(s.DefaultRoundTrip + 2*interval + gracePeriod.Slack)
 		}
 	}
-	s.countHandshakes()
-	isDemoted := v.reach.IsMinority() || v.reach != links.ReachTwoThirds && !s.IsServing
-	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline && !gracePeriod.ShouldDefer(now, v.backgroundDeadline) || isDemoted && now.Sub(v.startedAt) >= BackgroundIntervals*interval {
-		v.backgroundDeadline = 0
-		s.startIsolationCheck(now)
+	check.countHandshakes()
+	isDemoted := check.reach.IsMinority() || check.reach != links.ReachTwoThirds && !s.IsServing
+	if check.backgroundDeadline != 0 && now >= check.backgroundDeadline && !gracePeriod.ShouldDefer(now, check.backgroundDeadline) || isDemoted && now.Sub(check.startedAt) >= BackgroundIntervals*interval {
+		check.backgroundDeadline = 0
+		check.startIsolationCheck(now)
 	}
-	s.alertSiblings(now, gracePeriod)
+	check.alertSiblings(now, gracePeriod)
 	switch {
-	case !v.isRunning:
+	case !check.isRunning:
 		return fabric.Never
-	case now < v.dueAt:
-	case v.round < bfd.DetectMultiplier:
-		for _, witness := range v.silent {
-			s.sendEchoRequest(node.DataChannel, witness, uint64(now))
+	case now < check.dueAt:
+	case check.round < bfd.DetectMultiplier:
+		for _, witness := range check.silent {
+			s.echo.sendEchoRequest(node.DataChannel, witness, uint64(now))
 		}
-		if v.round++; v.round < bfd.DetectMultiplier {
-			v.dueAt = now.Add(interval * 3 / 4)
+		if check.round++; check.round < bfd.DetectMultiplier {
+			check.dueAt = now.Add(interval * 3 / 4)
 		} else {
-			v.dueAt = now.Add(s.DefaultRoundTrip + interval/2 + gracePeriod.Slack)
+			check.dueAt = now.Add(s.DefaultRoundTrip + interval/2 + gracePeriod.Slack)
 		}
-	case gracePeriod.ShouldDefer(now, v.dueAt):
-		return gracePeriod.GetReviewAt(now, v.dueAt)
+	case gracePeriod.ShouldDefer(now, check.dueAt):
+		return gracePeriod.GetReviewAt(now, check.dueAt)
 	case now < gracePeriod.Until:
-		v.dueAt = gracePeriod.Until
+		check.dueAt = gracePeriod.Until
 	default:
-		v.reach, v.isRunning = v.measureReach(), false
+		check.reach, check.isRunning = check.measureReach(), false
 		return fabric.Never
 	}
-	return v.dueAt
+	return check.dueAt
 }
 
 // requestIsolationCheck starts an isolation check unless the last one is recent.
-func (s *Selector) requestIsolationCheck(now fabric.Instant) {
-	if now.Sub(s.isolationCheck.startedAt) >= BackgroundIntervals*s.Config.BFDInterval {
-		s.startIsolationCheck(now)
+func (check *isolationCheck) requestIsolationCheck(now fabric.Instant) {
+	if now.Sub(check.startedAt) >= BackgroundIntervals*check.selector.Config.BFDInterval {
+		check.startIsolationCheck(now)
 	}
 }
 
 // alertSiblings makes the other switches of this one's racks check too, as soon as this isolation check is
 // likely to fail. The racks are about to move their flows to them, and they may be cut off as well.
 // Only a switch whose own traffic has missed an echo alerts, so an alert causes no other.
-func (s *Selector) alertSiblings(now fabric.Instant, gracePeriod bfd.GracePeriod) {
-	v := &s.isolationCheck
-	dueAt := v.startedAt.Add(s.DefaultRoundTrip + s.Config.BFDInterval/4 + gracePeriod.Slack)
-	if !v.isRunning || now < dueAt || v.missedAt < v.startedAt || v.reach.IsMinority() || v.measureReach() <= links.ReachHalf ||
-		v.alertedAt != 0 && now.Sub(v.alertedAt) < tuning.PathHoldDown || gracePeriod.ShouldDefer(now, dueAt) {
+func (check *isolationCheck) alertSiblings(now fabric.Instant, gracePeriod bfd.GracePeriod) {
+	s := check.selector
+	dueAt := check.startedAt.Add(s.DefaultRoundTrip + s.Config.BFDInterval/4 + gracePeriod.Slack)
+	if !check.isRunning || now < dueAt || check.missedAt < check.startedAt || check.reach.IsMinority() || check.measureReach() <= links.ReachHalf ||
+		check.alertedAt != 0 && now.Sub(check.alertedAt) < tuning.PathHoldDown || gracePeriod.ShouldDefer(now, dueAt) {
 		return
 	}
-	v.alertedAt = now
+	check.alertedAt = now
 	var alerted []*Remote
 	for _, l := range s.links.List() {
 		for r := range s.ListSiblings(l.Rack) {
@@ -186,7 +186,8 @@ func (s *Selector) alertSiblings(now fabric.Instant, gracePeriod bfd.GracePeriod
 
 // drawWitness returns a random reachable switch, from those that share a rack with this one if
 // preferSibling is set and the draw finds one, or nil.
-func (s *Selector) drawWitness(preferSibling bool) *Remote {
+func (check *isolationCheck) drawWitness(preferSibling bool) *Remote {
+	s := check.selector
 	if preferSibling && len(s.links.List()) > 0 {
 		members := s.topology.racks.Get(s.links.List()[s.Random.IntN(len(s.links.List()))].Rack).members
 		for index, offset := 0, s.Random.IntN(len(members)); index < len(members); index++ {

@@ -16,39 +16,40 @@ const lossPollInterval = tuning.PathHoldDown / 2
 
 // lossReports holds the racks with hasLossyMember.
 type lossReports struct {
-	racks  []*Rack
-	pollAt fabric.Instant
+	selector *Selector
+	racks    []*Rack
+	pollAt   fabric.Instant
 }
 
 // isSteeredBySender reports whether sender has a way into the rack with id that this switch may not give to p.
-func (s *Selector) isSteeredBySender(sender *Remote, id fabric.RackID, p *packet.Packet) bool {
-	rack := s.topology.racks.Get(id)
+func (losses *lossReports) isSteeredBySender(sender *Remote, id fabric.RackID, p *packet.Packet) bool {
+	rack := losses.selector.topology.racks.Get(id)
 	return len(rack.members) > 1 && (p.IsRedirected || rack.HasMember(sender))
 }
 
 // recordLoss takes the word of the member r on its link to rack.
-func (s *Selector) recordLoss(rack *Rack, r *Remote, hasLoss bool) {
+func (losses *lossReports) recordLoss(rack *Rack, r *Remote, hasLoss bool) {
 	if rack.findMember(r).hasLossyLink = hasLoss; hasLoss && !rack.hasLossyMember {
-		rack.hasLossyMember, s.losses.racks = true, append(s.losses.racks, rack)
+		rack.hasLossyMember, losses.racks = true, append(losses.racks, rack)
 	}
 }
 
 // pollLossyLinks asks each next hop that has reported a loss, and forgets the reports of other members.
-func (s *Selector) pollLossyLinks(now fabric.Instant) {
-	if len(s.losses.racks) == 0 || now < s.losses.pollAt {
+func (losses *lossReports) pollLossyLinks(now fabric.Instant) {
+	if len(losses.racks) == 0 || now < losses.pollAt {
 		return
 	}
-	s.losses.pollAt = now.Add(lossPollInterval)
-	for _, rack := range s.losses.racks {
+	losses.pollAt = now.Add(lossPollInterval)
+	for _, rack := range losses.racks {
 		rack.hasLossyMember = false
-		request := s.makePathRequest(now, rack, false)
+		request := losses.selector.search.makePathRequest(now, rack, false)
 		for index := range rack.members {
 			m := &rack.members[index]
 			if m.hasLossyLink = m.hasLossyLink && m.isNextHop; m.hasLossyLink {
 				rack.hasLossyMember = true
-				s.sendPathRequest(m.remote, &request)
+				losses.selector.search.sendPathRequest(m.remote, &request)
 			}
 		}
 	}
-	s.losses.racks = slices.DeleteFunc(s.losses.racks, func(rack *Rack) bool { return !rack.hasLossyMember })
+	losses.racks = slices.DeleteFunc(losses.racks, func(rack *Rack) bool { return !rack.hasLossyMember })
 }

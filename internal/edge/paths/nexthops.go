@@ -61,7 +61,8 @@ func (s *Selector) isLastKnownPath(m *member) bool {
 }
 
 // updateNextHops selects the attachments of the highest rank, and this switch's own if it works.
-func (s *Selector) updateNextHops(now fabric.Instant, rack *Rack) {
+func (topology *topology) updateNextHops(now fabric.Instant, rack *Rack) {
+	s := topology.selector
 	rack.Version, rack.hasSpareMember = rack.Version+1, false
 	best := rankUnreachable
 	for index := range rack.members {
@@ -69,7 +70,7 @@ func (s *Selector) updateNextHops(now fabric.Instant, rack *Rack) {
 	}
 	for index := range rack.members {
 		m := &rack.members[index]
-		isNextHop := m.getUnicastRank() == best || m.remote == s.topology.self && m.state != fabric.LinkDown
+		isNextHop := m.getUnicastRank() == best || m.remote == topology.self && m.state != fabric.LinkDown
 		if isNextHop != m.isNextHop {
 			if !isNextHop {
 				m.usedUntil = now
@@ -81,9 +82,9 @@ func (s *Selector) updateNextHops(now fabric.Instant, rack *Rack) {
 	}
 }
 
-func (s *Selector) updateRacksOf(now fabric.Instant, r *Remote) {
+func (topology *topology) updateRacksOf(now fabric.Instant, r *Remote) {
 	for _, rack := range r.racks {
-		s.updateNextHops(now, rack)
+		topology.updateNextHops(now, rack)
 	}
 }
 

@@ -19,41 +19,43 @@ const noticeSpacing = 500 * time.Millisecond
 
 // failureNotices holds the siblings whose tunnels have failed, until an isolation check shows whose fault that is.
 type failureNotices struct {
+	selector *Selector
 	suspects []*Remote
 	sentAt   fabric.Instant
 }
 
 // suspectSibling follows the failure of the tunnel to r.
-func (s *Selector) suspectSibling(r *Remote) {
+func (notices *failureNotices) suspectSibling(r *Remote) {
 	isSibling := slices.ContainsFunc(r.racks, func(rack *Rack) bool { return rack.Link != nil })
-	if isSibling && !s.topology.hasView && !slices.Contains(s.notices.suspects, r) {
-		s.notices.suspects = append(s.notices.suspects, r)
+	if isSibling && !notices.selector.topology.hasView && !slices.Contains(notices.suspects, r) {
+		notices.suspects = append(notices.suspects, r)
 	}
 }
 
 // sendFailureNotice sends none from a switch that misses many others, or from a saturated host. Many switches
 // would then send at once. The first sibling's notice makes those of the others unnecessary.
-func (s *Selector) sendFailureNotice(now fabric.Instant) {
-	n := &s.notices
-	n.suspects = slices.DeleteFunc(n.suspects, func(r *Remote) bool { return s.topology.hasView || !r.IsReachable() || !r.tunnel.hasFailed() })
-	if len(n.suspects) == 0 || s.isolationCheck.isRunning || s.isolationCheck.reach != links.ReachTwoThirds || now.Sub(n.sentAt) < noticeSpacing || node.IsSaturated(s.Stall.Host, now) {
+func (notices *failureNotices) sendFailureNotice(now fabric.Instant) {
+	s := notices.selector
+	notices.suspects = slices.DeleteFunc(notices.suspects, func(r *Remote) bool { return s.topology.hasView || !r.IsReachable() || !r.tunnel.hasFailed() })
+	if len(notices.suspects) == 0 || s.isolationCheck.isRunning || s.isolationCheck.reach != links.ReachTwoThirds || now.Sub(notices.sentAt) < noticeSpacing || node.IsSaturated(s.Stall.Host, now) {
 		return
 	}
-	n.sentAt = now
-	s.Logger.Info("reporting a failed sibling", "switch", n.suspects[0].ID)
-	notice := packet.Packet{Kind: packet.KindFailureNotice, Sender: s.Config.RouterID, Suspect: n.suspects[0].ID}
+	notices.sentAt = now
+	s.Logger.Info("reporting a failed sibling", "switch", notices.suspects[0].ID)
+	notice := packet.Packet{Kind: packet.KindFailureNotice, Sender: s.Config.RouterID, Suspect: notices.suspects[0].ID}
 	for _, r := range s.topology.remoteList {
 		if r.IsReachable() && r.Endpoint.Port != 0 {
 			s.SendPacket(node.LivenessChannel, r.Endpoint, &notice)
 		}
 	}
-	s.receiveFailureNotice(now, notice.Suspect)
+	notices.receiveFailureNotice(now, notice.Suspect)
 }
 
 // receiveFailureNotice changes the last known reachability, which the next reachable set replaces.
-func (s *Selector) receiveFailureNotice(now fabric.Instant, suspect fabric.RouterID) {
+func (notices *failureNotices) receiveFailureNotice(now fabric.Instant, suspect fabric.RouterID) {
+	s := notices.selector
 	if t, r := &s.topology, s.topology.remotes.Get(suspect); r != nil && r.IsReachable() && !t.hasView {
 		t.reachable = fabric.SubtractSorted(t.reachable, []fabric.RouterID{suspect})
-		s.setReachable(now, r, false)
+		s.topology.setReachable(now, r, false)
 	}
 }

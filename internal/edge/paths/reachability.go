@@ -32,19 +32,19 @@ func (held heldReturn) isDue(now fabric.Instant) bool {
 }
 
 // holdReturns returns heard without the switches that must still wait.
-func (t *topology) holdReturns(now fabric.Instant, heard []fabric.RouterID) []fabric.RouterID {
-	added, previous := fabric.SubtractSorted(heard, t.reachable), t.returns
-	if t.returns = nil; len(added) > maxHeldReturns {
+func (topology *topology) holdReturns(now fabric.Instant, heard []fabric.RouterID) []fabric.RouterID {
+	added, previous := fabric.SubtractSorted(heard, topology.reachable), topology.returns
+	if topology.returns = nil; len(added) > maxHeldReturns {
 		return heard
 	}
 	var waiting []fabric.RouterID
 	for _, id := range added {
-		held := heldReturn{t.getOrCreateRemote(id), now.Add(ReturnDelay)}
+		held := heldReturn{topology.getOrCreateRemote(id), now.Add(ReturnDelay)}
 		if index := slices.IndexFunc(previous, func(other heldReturn) bool { return other.remote == held.remote }); index >= 0 {
 			held = previous[index]
 		}
 		if held.remote.reachability == withdrawn && !held.isDue(now) {
-			t.returns, waiting = append(t.returns, held), append(waiting, id)
+			topology.returns, waiting = append(topology.returns, held), append(waiting, id)
 		}
 	}
 	if len(waiting) == 0 {
@@ -60,13 +60,13 @@ func (s *Selector) HasView() bool { return s.topology.hasView }
 // afterwards. Without HasView the last known reachability stays.
 func (s *Selector) SetView(now fabric.Instant, heard []fabric.RouterID, hasView bool) {
 	s.topology.heard, s.topology.hasView = heard, hasView
-	s.updateReachability(now, false)
+	s.topology.updateReachability(now, false)
 }
 
 // AdvanceRemovals ends the wait of a mass removal or of a return, and returns the next deadline.
 func (s *Selector) AdvanceRemovals(now fabric.Instant, gracePeriod bfd.GracePeriod) fabric.Instant {
 	if slices.ContainsFunc(s.topology.returns, func(held heldReturn) bool { return held.isDue(now) }) {
-		s.updateReachability(now, false)
+		s.topology.updateReachability(now, false)
 	}
 	switch dueAt := s.topology.removalsDueAt; {
 	case dueAt == 0:
@@ -75,35 +75,34 @@ func (s *Selector) AdvanceRemovals(now fabric.Instant, gracePeriod bfd.GracePeri
 	case gracePeriod.ShouldDefer(now, dueAt):
 		return gracePeriod.GetReviewAt(now, dueAt)
 	default:
-		s.updateReachability(now, true)
+		s.topology.updateReachability(now, true)
 	}
 	return fabric.Never
 }
 
 // updateReachability applies topology.heard. It visits only the switches that change.
-func (s *Selector) updateReachability(now fabric.Instant, areRemovalsDue bool) {
-	t := &s.topology
-	if !t.hasView {
-		t.removalsDueAt, t.returns = 0, nil
+func (topology *topology) updateReachability(now fabric.Instant, areRemovalsDue bool) {
+	if !topology.hasView {
+		topology.removalsDueAt, topology.returns = 0, nil
 		return
 	}
-	heard := t.holdReturns(now, t.heard)
-	added, removed := fabric.SubtractSorted(heard, t.reachable), fabric.SubtractSorted(t.reachable, heard)
+	heard := topology.holdReturns(now, topology.heard)
+	added, removed := fabric.SubtractSorted(heard, topology.reachable), fabric.SubtractSorted(topology.reachable, heard)
 	for _, id := range added {
-		s.setReachable(now, t.getOrCreateRemote(id), true)
+		topology.setReachable(now, topology.getOrCreateRemote(id), true)
 	}
-	if !areRemovalsDue && (len(removed) > MassRemovalCount || len(removed) > residualRemovalCount && t.removalsDueAt != 0) {
-		t.reachable, t.removalsDueAt = fabric.MergeSorted(t.reachable, added), cmp.Or(t.removalsDueAt, now.Add(MassRemovalDelay))
+	if !areRemovalsDue && (len(removed) > MassRemovalCount || len(removed) > residualRemovalCount && topology.removalsDueAt != 0) {
+		topology.reachable, topology.removalsDueAt = fabric.MergeSorted(topology.reachable, added), cmp.Or(topology.removalsDueAt, now.Add(MassRemovalDelay))
 		return
 	}
-	t.reachable, t.removalsDueAt = heard, 0
+	topology.reachable, topology.removalsDueAt = heard, 0
 	for _, id := range removed {
-		s.setReachable(now, t.getOrCreateRemote(id), false)
+		topology.setReachable(now, topology.getOrCreateRemote(id), false)
 	}
 }
 
-func (s *Selector) setReachable(now fabric.Instant, r *Remote, isReachable bool) {
-	if r == s.topology.self {
+func (topology *topology) setReachable(now fabric.Instant, r *Remote, isReachable bool) {
+	if r == topology.self {
 		return
 	}
 	t := &r.tunnel
@@ -114,7 +113,7 @@ func (s *Selector) setReachable(now fabric.Instant, r *Remote, isReachable bool)
 	} else if isInUse := t.GetUnansweredTime() != 0 || t.verifiedAt != 0 && now.Sub(t.verifiedAt) < AnswerLifetime; isInUse && !t.hasFailed() {
 		// The switch may have just died, so it must answer a new request.
 		t.forgetFailure()
-		s.RequestEcho(now, r, 0)
+		topology.selector.RequestEcho(now, r, 0)
 	}
-	s.updateRacksOf(now, r)
+	topology.updateRacksOf(now, r)
 }

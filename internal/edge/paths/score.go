@@ -180,7 +180,7 @@ func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	// If a partition has caused a missed echo, failing over one switch at a time would take too long.
 	hasNewMiss := preferred != nil && preferred.tunnel.hasMissed() && !preferred.tunnel.hasFailed()
 	if !hasNextHop || hasNewMiss || needsAnswer {
-		search = s.probePaths(now, rack, p, isIngress && (hasNewMiss || bestScore < scoreAnswered && s.needsRelay(now, rack, search)))
+		search = s.search.probePaths(now, rack, p, isIngress && (hasNewMiss || bestScore < scoreAnswered && s.search.needsRelay(now, rack, search)))
 	}
 	if needsAnswer && !bestScore.isAnswered() && !s.HasSearchFailed(now, rack) {
 		return Path{}
@@ -193,7 +193,7 @@ func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	}
 	if isIngress && search != nil && !best.IsRelay {
 		// The other next hop may be behind the same partition. If it is distant, its own miss would come too late.
-		isPathUnverified := bestScore == scoreNextHop && hasNewMiss && s.getRoundTrip(best.Via) > 2*s.Config.BFDInterval
+		isPathUnverified := bestScore == scoreNextHop && hasNewMiss && s.echo.getRoundTrip(best.Via) > 2*s.Config.BFDInterval
 		if bestScore == scoreOverdue || isPathUnverified && s.Random.IntN(2) == 0 {
 			return search.selectCandidate(best)
 		}

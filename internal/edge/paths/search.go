@@ -13,20 +13,21 @@ import (
 
 // pathState holds the searches of all racks.
 type pathState struct {
+	selector *Selector
 	searches map[fabric.RackID]*pathSearch
 	budget   roundBudget
 	// lastRelay is the latest relayed answer for any rack.
 	lastRelay pathAnswer
 }
 
-func (state *pathState) getOrCreateSearch(now fabric.Instant, id fabric.RackID) *pathSearch {
-	search := state.searches[id]
+func (finder *pathState) getOrCreateSearch(now fabric.Instant, id fabric.RackID) *pathSearch {
+	search := finder.searches[id]
 	if search == nil {
-		if state.searches == nil {
-			state.searches = map[fabric.RackID]*pathSearch{}
+		if finder.searches == nil {
+			finder.searches = map[fabric.RackID]*pathSearch{}
 		}
 		search = &pathSearch{}
-		state.searches[id] = search
+		finder.searches[id] = search
 	}
 	search.expiresAt = now.Add(tuning.PathHoldDown)
 	return search
@@ -34,11 +35,11 @@ func (state *pathState) getOrCreateSearch(now fabric.Instant, id fabric.RackID) 
 
 // AdvanceSearches renews the budget of requests, deletes the searches that have expired, and returns the next deadline.
 func (s *Selector) AdvanceSearches(now fabric.Instant) fabric.Instant {
-	s.pollLossyLinks(now)
+	s.losses.pollLossyLinks(now)
 	state := &s.search
 	if (len(state.searches) > 0 || len(state.budget.waiting) > 0) && now >= state.budget.intervalEnd {
 		maps.DeleteFunc(state.searches, func(_ fabric.RackID, search *pathSearch) bool { return now >= search.expiresAt })
-		s.renewBudget(now)
+		s.search.renewBudget(now)
 	}
 	if len(state.budget.waiting) > 0 {
 		return state.budget.intervalEnd
@@ -47,9 +48,9 @@ func (s *Selector) AdvanceSearches(now fabric.Instant) fabric.Instant {
 }
 
 // probePaths starts a round of requests for rack if one is due, and returns the search.
-func (s *Selector) probePaths(now fabric.Instant, rack *Rack, p *packet.Packet, includesRelays bool) *pathSearch {
+func (finder *pathState) probePaths(now fabric.Instant, rack *Rack, p *packet.Packet, includesRelays bool) *pathSearch {
 	// AnswerLifetime and MaxHoldTime do not grow with the BFD interval, so the spacing may not either.
-	interval, search := min(s.Config.BFDInterval, config.DefaultBFDInterval), s.search.getOrCreateSearch(now, rack.ID)
+	interval, search := min(finder.selector.Config.BFDInterval, config.DefaultBFDInterval), finder.getOrCreateSearch(now, rack.ID)
 	isBroadcast, spacing := p.Kind == packet.KindBroadcast, interval*3/4
 	if isBroadcast {
 		spacing = BackgroundIntervals * interval
@@ -62,16 +63,17 @@ func (s *Selector) probePaths(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	search.neededAt, search.hasFailedSinceLastPath = now, search.hasFailedSinceLastPath || search.hasFailed(now)
 	if search.probedAt == 0 || now.Sub(search.probedAt) >= spacing {
 		class := roundClass{vni: p.VNI, isBroadcast: isBroadcast, isUnheard: rack.isUnheard(), hasFailed: search.hasFailedSinceLastPath}
-		s.startRound(now, roundKey{rack, class}, round{neededAt: now, ingress: p.Ingress, includesRelays: includesRelays})
+		finder.startRound(now, roundKey{rack, class}, round{neededAt: now, ingress: p.Ingress, includesRelays: includesRelays})
 	}
 	return search
 }
 
 // sendRound asks every member of rack, whatever its record says. It requires that rack has a search.
-func (s *Selector) sendRound(now fabric.Instant, rack *Rack, next round) {
-	interval, search := s.Config.BFDInterval, s.search.searches[rack.ID]
+func (finder *pathState) sendRound(now fabric.Instant, rack *Rack, next round) {
+	s := finder.selector
+	interval, search := s.Config.BFDInterval, finder.searches[rack.ID]
 	search.probedAt = now
-	request := s.makePathRequest(now, rack, next.includesRelays)
+	request := finder.makePathRequest(now, rack, next.includesRelays)
 	for index := range rack.members {
 		m := &rack.members[index]
 		if m.remote == s.topology.self || m.id == next.ingress {
@@ -79,12 +81,12 @@ func (s *Selector) sendRound(now fabric.Instant, rack *Rack, next round) {
 		}
 		if m.state != fabric.LinkDown {
 			// The answer counts as an echo, and its absence as a miss.
-			s.takeEchoToken(now, m.remote, interval*3/4, 0)
+			s.echo.takeEchoToken(now, m.remote, interval*3/4, 0)
 		}
-		s.sendPathRequest(m.remote, &request)
+		finder.sendPathRequest(m.remote, &request)
 	}
 	if request.IsRelayed {
-		s.probeRelays(now, rack, search, &request)
+		finder.probeRelays(now, rack, search, &request)
 	}
 }
 
@@ -95,47 +97,50 @@ func (search *pathSearch) hasFailed(now fabric.Instant) bool {
 
 // needsRelay is false while the only reason for doubt is that no reflector hears the members of rack.
 // They then nearly always answer directly, and a relayed round costs ten times as much.
-func (s *Selector) needsRelay(now fabric.Instant, rack *Rack, search *pathSearch) bool {
+func (finder *pathState) needsRelay(now fabric.Instant, rack *Rack, search *pathSearch) bool {
+	s := finder.selector
 	return len(rack.members) == 0 || slices.ContainsFunc(rack.members, func(m member) bool {
 		return m.remote.tunnel.hasMissed() || m.remote != s.topology.self && search.findAnswer(m.remote) != nil
 	}) || search != nil && search.pathlessSince != 0 && now.Sub(search.pathlessSince) > s.DefaultRoundTrip+s.Config.BFDInterval
 }
 
 // probeRelays asks the relay that last worked, and unless that still answers for rack, a random sample.
-func (s *Selector) probeRelays(now fabric.Instant, rack *Rack, search *pathSearch, request *packet.Packet) {
+func (finder *pathState) probeRelays(now fabric.Instant, rack *Rack, search *pathSearch, request *packet.Packet) {
+	s := finder.selector
 	current, quality := search.relay.from, s.getQuality(now, &search.relay)
 	if quality == packet.LinkUnusable {
-		current = s.search.lastRelay.from
+		current = finder.lastRelay.from
 	}
 	if current != nil && rack.findMember(current) == nil {
-		s.sendPathRequest(current, request)
+		finder.sendPathRequest(current, request)
 	}
 	if quality == packet.LinkGood && now.Sub(search.relay.receivedAt) < 2*s.Config.BFDInterval && !current.tunnel.hasMissed() {
 		return
 	}
-	search.candidates = slices.DeleteFunc(s.drawSample(search.candidates), func(r *Remote) bool { return rack.findMember(r) != nil })
+	search.candidates = slices.DeleteFunc(s.isolationCheck.drawSample(search.candidates), func(r *Remote) bool { return rack.findMember(r) != nil })
 	for _, r := range search.candidates {
 		if r != current {
-			s.sendPathRequest(r, request)
+			finder.sendPathRequest(r, request)
 		}
 	}
 }
 
-func (s *Selector) makePathRequest(now fabric.Instant, rack *Rack, includesRelays bool) packet.Packet {
+func (finder *pathState) makePathRequest(now fabric.Instant, rack *Rack, includesRelays bool) packet.Packet {
 	return packet.Packet{
-		Kind: packet.KindPathRequest, Sender: s.Config.RouterID, Ingress: s.Config.RouterID, Rack: rack.ID, RequestedAt: now, IsRelayed: includesRelays,
+		Kind: packet.KindPathRequest, Sender: finder.selector.Config.RouterID, Ingress: finder.selector.Config.RouterID, Rack: rack.ID, RequestedAt: now, IsRelayed: includesRelays,
 	}
 }
 
-func (s *Selector) sendPathRequest(r *Remote, request *packet.Packet) {
-	s.search.budget.requestCount++
-	s.Counters.PathRequests++
-	s.SendPacket(node.DataChannel, r.Endpoint, request)
+func (finder *pathState) sendPathRequest(r *Remote, request *packet.Packet) {
+	finder.budget.requestCount++
+	finder.selector.Counters.PathRequests++
+	finder.selector.SendPacket(node.DataChannel, r.Endpoint, request)
 }
 
 // receivePathRequest answers for the local link. If that is not good and the ingress has asked for a
 // relay, it passes the request to the other members, once.
-func (s *Selector) receivePathRequest(now fabric.Instant, sender *Remote, p *packet.Packet) {
+func (finder *pathState) receivePathRequest(now fabric.Instant, sender *Remote, p *packet.Packet) {
+	s := finder.selector
 	rack := s.topology.racks.Get(p.Rack)
 	if rack == nil {
 		return
@@ -150,14 +155,14 @@ func (s *Selector) receivePathRequest(now fabric.Instant, sender *Remote, p *pac
 		return
 	}
 	p.Kind, p.RelayedAt = packet.KindPathRequest, now
-	s.relayPathRequest(rack, sender, p)
+	finder.relayPathRequest(rack, sender, p)
 }
 
 // relayPathRequest sends p to each member of rack but this switch and sender.
-func (s *Selector) relayPathRequest(rack *Rack, sender *Remote, p *packet.Packet) {
+func (finder *pathState) relayPathRequest(rack *Rack, sender *Remote, p *packet.Packet) {
 	for index := range rack.members {
-		if r := rack.members[index].remote; r != s.topology.self && r != sender {
-			s.SendPacket(node.DataChannel, r.Endpoint, p)
+		if r := rack.members[index].remote; r != finder.selector.topology.self && r != sender {
+			finder.selector.SendPacket(node.DataChannel, r.Endpoint, p)
 		}
 	}
 }
@@ -170,7 +175,7 @@ func (s *Selector) ReportBadLink(now fabric.Instant, sender *Remote, id fabric.R
 		return
 	}
 	hasLoss := l.IsLossy(now)
-	if !l.IsGood() || hasLoss && s.isSteeredBySender(sender, id, p) {
+	if !l.IsGood() || hasLoss && s.losses.isSteeredBySender(sender, id, p) {
 		s.SendPacket(node.DataChannel, sender.Endpoint, &packet.Packet{
 			Kind: packet.KindPathReply, Sender: s.Config.RouterID, Ingress: sender.ID, Rack: id, Quality: s.links.GetQuality(now, l), IsLossy: hasLoss,
 		})
@@ -178,7 +183,8 @@ func (s *Selector) ReportBadLink(now fabric.Instant, sender *Remote, id fabric.R
 }
 
 // receivePathReply records an answer. A relay also passes it on, if it offers a path.
-func (s *Selector) receivePathReply(now fabric.Instant, sender *Remote, p *packet.Packet) {
+func (finder *pathState) receivePathReply(now fabric.Instant, sender *Remote, p *packet.Packet) {
+	s := finder.selector
 	if s.relayGatewayReply(p) {
 		return
 	}
@@ -197,15 +203,15 @@ func (s *Selector) receivePathReply(now fabric.Instant, sender *Remote, p *packe
 	isUsable := s.getQuality(now, &answer) != packet.LinkUnusable
 	switch {
 	case !p.IsRelayed && rack.findMember(sender) != nil:
-		s.recordLoss(rack, sender, p.IsLossy || p.Quality == packet.LinkUnusable)
+		s.losses.recordLoss(rack, sender, p.IsLossy || p.Quality == packet.LinkUnusable)
 		// A reply that is only about a loss neither starts nor prolongs a search, which changes the choice of paths.
 		if !isOwn || p.Quality != packet.LinkGood {
-			s.search.getOrCreateSearch(now, rack.ID).mergeDirect(answer)
-		} else if search := s.search.searches[rack.ID]; search != nil && answer.requestedAt != 0 {
+			finder.getOrCreateSearch(now, rack.ID).mergeDirect(answer)
+		} else if search := finder.searches[rack.ID]; search != nil && answer.requestedAt != 0 {
 			search.mergeDirect(answer)
 		}
 	case isOwn && isUsable:
-		s.mergeRelay(now, s.search.getOrCreateSearch(now, rack.ID), answer)
+		finder.mergeRelay(now, finder.getOrCreateSearch(now, rack.ID), answer)
 	}
 	s.hasNewPath = s.hasNewPath || isUsable
 	if ingress := s.topology.remotes.Get(p.Ingress); ingress != nil && isUsable && !p.IsRelayed {
@@ -231,10 +237,10 @@ func (search *pathSearch) mergeDirect(answer pathAnswer) {
 }
 
 // mergeRelay keeps the current relay until another offers a better link or answers later rounds.
-func (s *Selector) mergeRelay(now fabric.Instant, search *pathSearch, answer pathAnswer) {
+func (finder *pathState) mergeRelay(now fabric.Instant, search *pathSearch, answer pathAnswer) {
 	current := &search.relay
 	lead := answer.requestedAt.Sub(current.requestedAt)
-	if answer.quality > s.getQuality(now, current) || answer.from == current.from && lead > 0 || lead > 2*s.Config.BFDInterval || current.from.tunnel.hasMissed() {
-		*current, s.search.lastRelay = answer, answer
+	if answer.quality > finder.selector.getQuality(now, current) || answer.from == current.from && lead > 0 || lead > 2*finder.selector.Config.BFDInterval || current.from.tunnel.hasMissed() {
+		*current, finder.lastRelay = answer, answer
 	}
 }

@@ -28,9 +28,13 @@ type Selector struct {
 // AttachmentHandler is called for each applied record of a rack that has a link to this switch.
 type AttachmentHandler func(rack fabric.RackID)
 
-// MakeSelector returns a selector that knows only this switch.
-func MakeSelector(d *device.Device, localLinks *links.Set, onLocalAttachment AttachmentHandler) Selector {
-	return Selector{Device: d, links: localLinks, onLocalAttachment: onLocalAttachment, topology: newTopology(d.Config.RouterID, d.Config.Listen)}
+// InitSelector makes s a selector that knows only this switch.
+func InitSelector(s *Selector, d *device.Device, localLinks *links.Set, onLocalAttachment AttachmentHandler) {
+	*s = Selector{
+		Device: d, links: localLinks, onLocalAttachment: onLocalAttachment, topology: newTopology(s, d.Config.RouterID, d.Config.Listen),
+		echo: echoState{selector: s}, isolationCheck: isolationCheck{selector: s}, notices: failureNotices{selector: s},
+		search: pathState{selector: s}, losses: lossReports{selector: s},
+	}
 }
 
 // FindRack returns the rack with id, or nil.
@@ -69,14 +73,14 @@ func (s *Selector) ReceiveControl(now fabric.Instant, sender *Remote, p *packet.
 	switch p.Kind {
 	case packet.KindEchoRequest:
 		if p.IsAlert {
-			s.requestIsolationCheck(now)
+			s.isolationCheck.requestIsolationCheck(now)
 		}
 	case packet.KindPathRequest:
-		s.receivePathRequest(now, sender, p)
+		s.search.receivePathRequest(now, sender, p)
 	case packet.KindPathReply:
-		s.receivePathReply(now, sender, p)
+		s.search.receivePathReply(now, sender, p)
 	case packet.KindFailureNotice:
-		s.receiveFailureNotice(now, p.Suspect)
+		s.notices.receiveFailureNotice(now, p.Suspect)
 	default:
 	}
 }

@@ -34,7 +34,7 @@ func (s *Selector) ForgetLinks(now fabric.Instant, links []LinkID) {
 		rack := s.topology.racks.Get(link.Rack)
 		if index := slices.IndexFunc(rack.members, func(m member) bool { return m.id == link.Switch }); index >= 0 {
 			s.topology.digest.Replace(link.Rack, link.Switch, rack.members[index].sequence, 0)
-			s.deleteMember(now, rack, index)
+			s.topology.deleteMember(now, rack, index)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (s *Selector) getHealth(now fabric.Instant, rack *Rack, via *Remote) steeri
 // probeTunnel tests the tunnel to r with a request of the size that its monitor needs, unless one was sent within interval.
 func (s *Selector) probeTunnel(now fabric.Instant, r *Remote, interval time.Duration) {
 	probeSize := r.tunnel.GetProbeSize(now, s.DefaultRoundTrip)
-	if token := s.takeEchoToken(now, r, interval, probeSize); token != 0 {
+	if token := s.echo.takeEchoToken(now, r, interval, probeSize); token != 0 {
 		s.SendPacket(node.DataChannel, r.Endpoint, &packet.Packet{
 			Kind: packet.KindEchoRequest, Sender: s.Config.RouterID, EchoToken: token, ProbeSize: mtu.LimitFrameSize(probeSize, s.Config.UnderlayMTU),
 		})
@@ -43,7 +43,7 @@ func (s *Selector) SteerFrame(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	minScore := scoreNextHop
 	if s.needsAnswer(rack, p) {
 		minScore = scoreAnswered
-		s.probePaths(now, rack, p, false)
+		s.search.probePaths(now, rack, p, false)
 	}
 	best, bestWeight, flow, search := selected, uint64(0), packet.HashFlow(p.Frame), s.search.searches[rack.ID]
 	for index := range rack.members {

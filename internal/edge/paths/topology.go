@@ -9,8 +9,9 @@ import (
 // topology holds every rack and switch of the fabric. An address points to a rack, and the rack to
 // its attachments, so one attachment record redirects all of a rack's addresses.
 type topology struct {
-	racks   table.Index[fabric.RackID, Rack]
-	remotes table.Index[fabric.RouterID, Remote]
+	selector *Selector
+	racks    table.Index[fabric.RackID, Rack]
+	remotes  table.Index[fabric.RouterID, Remote]
 	// remoteList holds the other switches in the order in which they became known.
 	remoteList []*Remote
 	self       *Remote
@@ -129,29 +130,29 @@ func (m *member) isSpare() bool {
 	return m.state != fabric.LinkDown && (!m.isNextHop || m.remote.tunnel.isIdle)
 }
 
-func newTopology(id fabric.RouterID, endpoint fabric.Endpoint) topology {
-	return topology{self: &Remote{ID: id, Endpoint: endpoint, reachability: reachable}}
+func newTopology(selector *Selector, id fabric.RouterID, endpoint fabric.Endpoint) topology {
+	return topology{selector: selector, self: &Remote{ID: id, Endpoint: endpoint, reachability: reachable}}
 }
 
-func (t *topology) getOrCreateRack(id fabric.RackID) *Rack {
-	rack := t.racks.Get(id)
+func (topology *topology) getOrCreateRack(id fabric.RackID) *Rack {
+	rack := topology.racks.Get(id)
 	if rack == nil {
 		rack = &Rack{ID: id}
 		rack.members = rack.inlineMembers[:0]
-		t.racks.Set(id, rack)
+		topology.racks.Set(id, rack)
 	}
 	return rack
 }
 
-func (t *topology) getOrCreateRemote(id fabric.RouterID) *Remote {
-	if id == t.self.ID {
-		return t.self
+func (topology *topology) getOrCreateRemote(id fabric.RouterID) *Remote {
+	if id == topology.self.ID {
+		return topology.self
 	}
-	r := t.remotes.Get(id)
+	r := topology.remotes.Get(id)
 	if r == nil {
 		r = &Remote{ID: id, reachability: neverHeard}
-		t.remotes.Set(id, r)
-		t.remoteList = append(t.remoteList, r)
+		topology.remotes.Set(id, r)
+		topology.remoteList = append(topology.remoteList, r)
 	}
 	return r
 }

@@ -36,19 +36,21 @@ type cutOffRack struct {
 }
 
 type cutOffState struct {
+	gateway     *Gateway
 	racks       map[fabric.RackID]*cutOffRack
 	nextRoundAt fabric.Instant
 	// expiryAt is a lower bound of each cutOffRack.replyExpiresAt.
 	expiryAt fabric.Instant
 }
 
-func (state *cutOffState) hasReply(attachment *fabric.Attachment) bool {
-	rack := state.racks[attachment.Rack]
+func (cutOff *cutOffState) hasReply(attachment *fabric.Attachment) bool {
+	rack := cutOff.racks[attachment.Rack]
 	return rack != nil && !attachment.IsRemoved && rack.replyExpiresAt[attachment.Switch] != 0
 }
 
 // updateCutOffRack starts or ends the path requests for the exported rack with id.
-func (g *Gateway) updateCutOffRack(id fabric.RackID) {
+func (cutOff *cutOffState) updateCutOffRack(id fabric.RackID) {
+	g := cutOff.gateway
 	isUnheard := func(link fabric.Attachment) bool {
 		return !link.IsRemoved && !link.Endpoint.IsThirdParty() && !g.table.IsReachable(link.Switch)
 	}
@@ -56,9 +58,9 @@ func (g *Gateway) updateCutOffRack(id fabric.RackID) {
 		return link.State != fabric.LinkDown && !link.Endpoint.IsThirdParty() && g.table.IsReachable(link.Switch)
 	}
 	if links := g.table.GetAttachments(id); !slices.ContainsFunc(links, isUnheard) || slices.ContainsFunc(links, isUsable) {
-		delete(g.cutOff.racks, id)
-	} else if g.cutOff.racks[id] == nil {
-		g.cutOff.racks[id] = &cutOffRack{id: id, replyExpiresAt: map[fabric.RouterID]fabric.Instant{}}
+		delete(cutOff.racks, id)
+	} else if cutOff.racks[id] == nil {
+		cutOff.racks[id] = &cutOffRack{id: id, replyExpiresAt: map[fabric.RouterID]fabric.Instant{}}
 	}
 }
 
@@ -77,39 +79,39 @@ func (g *Gateway) HandlePathReply(now, requestedAt fabric.Instant, relay fabric.
 }
 
 // advanceCutOffRacks returns its next deadline.
-func (g *Gateway) advanceCutOffRacks() fabric.Instant {
-	state := &g.cutOff
-	if len(state.racks) == 0 {
+func (cutOff *cutOffState) advanceCutOffRacks() fabric.Instant {
+	g := cutOff.gateway
+	if len(cutOff.racks) == 0 {
 		return fabric.Never
 	}
-	if g.now >= state.expiryAt {
-		g.expirePathReplies()
+	if g.now >= cutOff.expiryAt {
+		cutOff.expirePathReplies()
 	}
-	if g.now >= state.nextRoundAt {
-		state.nextRoundAt = g.now.Add(pathRequestInterval)
-		g.sendPathRequests()
+	if g.now >= cutOff.nextRoundAt {
+		cutOff.nextRoundAt = g.now.Add(pathRequestInterval)
+		cutOff.sendPathRequests()
 	}
-	return min(state.expiryAt, state.nextRoundAt)
+	return min(cutOff.expiryAt, cutOff.nextRoundAt)
 }
 
-func (g *Gateway) expirePathReplies() {
-	state := &g.cutOff
-	state.expiryAt = fabric.Never
-	for _, id := range slices.Sorted(maps.Keys(state.racks)) {
-		for switchID, expiresAt := range state.racks[id].replyExpiresAt {
-			if g.now < expiresAt {
-				state.expiryAt = min(state.expiryAt, expiresAt)
+func (cutOff *cutOffState) expirePathReplies() {
+	cutOff.expiryAt = fabric.Never
+	for _, id := range slices.Sorted(maps.Keys(cutOff.racks)) {
+		for switchID, expiresAt := range cutOff.racks[id].replyExpiresAt {
+			if cutOff.gateway.now < expiresAt {
+				cutOff.expiryAt = min(cutOff.expiryAt, expiresAt)
 			} else {
-				delete(state.racks[id].replyExpiresAt, switchID)
-				g.exporter.staleRacks.add(id)
+				delete(cutOff.racks[id].replyExpiresAt, switchID)
+				cutOff.gateway.exporter.staleRacks.add(id)
 			}
 		}
 	}
 }
 
 // sendPathRequests serves the racks that are in use first, and then the others in turn. A rack without a recent reply tries another relay too.
-func (g *Gateway) sendPathRequests() {
-	racks := slices.SortedFunc(maps.Values(g.cutOff.racks), func(left, right *cutOffRack) int {
+func (cutOff *cutOffState) sendPathRequests() {
+	g := cutOff.gateway
+	racks := slices.SortedFunc(maps.Values(cutOff.racks), func(left, right *cutOffRack) int {
 		return cmp.Or(cmp.Compare(left.requestedAt, right.requestedAt), cmp.Compare(left.id, right.id))
 	})
 	relays, budget := g.table.ListRelays(), maxPathRequests

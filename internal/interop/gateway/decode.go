@@ -38,7 +38,7 @@ func (g *Gateway) HandlePathChange(update rib.PathChange) {
 	id := routeKey{speaker: update.Source}
 	update.NLRI.AppendKey(id.nlri[:0])
 	if routeType := update.NLRI.Type(); routeType == bgp.RoutePrefix || routeType == bgp.RouteMACIP {
-		if g.reportRefusal(&update, g.handlePrefixChange(&id, &update)); routeType == bgp.RoutePrefix {
+		if g.reportRefusal(&update, g.externals.handlePrefixChange(&id, &update)); routeType == bgp.RoutePrefix {
 			return
 		}
 	}

@@ -47,7 +47,7 @@ func (g *Gateway) replaceMACRoutes(key fabric.Key, previous, current *advertisem
 		route.IP, route.Label2 = bound.ip.Addr(), uint32(current.subnet.l3VNI)
 		extended := communities
 		if route.HasLabel2 = current.subnet.routes(route.IP); route.HasLabel2 {
-			extended = append(extended, g.listRoutingCommunities(current.nextHop, current.subnet.l3VNI)...)
+			extended = append(extended, g.prefixes.listRoutingCommunities(current.nextHop, current.subnet.l3VNI)...)
 		}
 		if route.IP.Is6() {
 			extended = append(extended, bound.getNeighborFlags())

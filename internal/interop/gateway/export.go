@@ -131,12 +131,12 @@ func (g *Gateway) exportAddress(key fabric.Key) {
 		current.ips = e.listIPs(g.table.GetTable(key.VNI).Bindings, &record)
 		if routed := g.table.GetNetworks().FindSubnet(key.VNI); routed != nil {
 			current.ips = slices.DeleteFunc(current.ips, func(bound boundIP) bool { return routed.IsGateway(bound.ip.Addr()) })
-			current.subnet = g.findSharedSubnet(key.VNI)
-			current.prefixes = g.listDeclaredRoutes(key, &current)
+			current.subnet = g.prefixes.findSharedSubnet(key.VNI)
+			current.prefixes = g.prefixes.listDeclaredRoutes(key, &current)
 		}
 	}
 	g.replaceMACRoutes(key, &previous, &current)
-	g.replacePrefixRoutes(previous.prefixes, current.prefixes)
+	g.prefixes.replacePrefixRoutes(previous.prefixes, current.prefixes)
 	if previous.rack != fabric.NoRack && previous.rack != current.rack {
 		g.removeFromRack(e.racks[previous.rack], key.VNI)
 	}
@@ -201,12 +201,12 @@ func (g *Gateway) countFlooding(key floodKey, isAdded bool) {
 	if isAdded {
 		if counts[key]++; counts[key] == 1 {
 			g.setMulticastRoute(key, true)
-			g.exportSubnetHosting(key, true)
+			g.prefixes.exportSubnetHosting(key, true)
 		}
 	} else if counts[key]--; counts[key] == 0 {
 		delete(counts, key)
 		g.setMulticastRoute(key, false)
-		g.exportSubnetHosting(key, false)
+		g.prefixes.exportSubnetHosting(key, false)
 	}
 }
 
@@ -231,7 +231,7 @@ func (g *Gateway) classifyAttachments(id fabric.RackID) (best, working, all []fa
 }
 
 func (g *Gateway) exportAttachments(rack *exportedRack) {
-	g.updateCutOffRack(rack.id)
+	g.cutOff.updateCutOffRack(rack.id)
 	aliases, flooders, nextHops := g.classifyAttachments(rack.id)
 	if len(aliases) > 0 {
 		nextHops = aliases
@@ -262,7 +262,7 @@ func (g *Gateway) exportAttachments(rack *exportedRack) {
 		if rack.selectNextHop(vni) != previous.selectNextHop(vni) {
 			g.exporter.rescans.add(vni)
 		} else if len(aliases) == 0 || len(previous.aliases) == 0 {
-			g.rescanDeclarations(vni)
+			g.prefixes.rescanDeclarations(vni)
 		}
 	}
 }
@@ -290,8 +290,8 @@ func (g *Gateway) rescanSegment(vni fabric.VNI) {
 		return
 	}
 	e.routeCount += segment.CountLive() / addressesPerRoute
-	subnet := g.findSharedSubnet(vni)
-	g.rescanDeclarations(vni)
+	subnet := g.prefixes.findSharedSubnet(vni)
+	g.prefixes.rescanDeclarations(vni)
 	segment.VisitLive(func(mac fabric.MAC, id fabric.RackID) {
 		if rack, key := e.racks[id], (fabric.Key{VNI: vni, MAC: mac}); rack != nil {
 			if nextHops[id] == 0 {

@@ -85,7 +85,7 @@ type Gateway struct {
 
 // New returns the gateway of settings, whose Gateway is not nil.
 func New(settings *config.Reflector, fabricTable Table, speakers Speakers, logger *slog.Logger) *Gateway {
-	return &Gateway{
+	g := &Gateway{
 		segments: settings.Gateway.Segments, asn: settings.ASN, routerID: settings.RouterID, table: fabricTable, speakers: speakers, logger: logger,
 		importer: newImporter(settings.Gateway), exporter: newExporter(), cutOff: cutOffState{racks: map[fabric.RackID]*cutOffRack{}},
 		prefixes: prefixExporter{hosted: map[fabric.VNI]*hostedSegment{}, declarations: map[fabric.VNI]map[fabric.MAC][]*vrf.Record{}, counts: map[prefixRoute]int{}},
@@ -94,6 +94,8 @@ func New(settings *config.Reflector, fabricTable Table, speakers Speakers, logge
 			written: map[fabric.RouterID]map[uint32]*vrf.ExternalRoute{}, inherited: map[int]bool{},
 		},
 	}
+	g.cutOff.gateway, g.prefixes.gateway, g.externals.gateway = g, g, g
+	return g
 }
 
 // NoteAddress reports that the record of key has changed or was deleted. previous is its old location, and location its new one.
@@ -148,10 +150,10 @@ func (g *Gateway) NoteTopology() {
 func (g *Gateway) Advance(now fabric.Instant) fabric.Instant {
 	g.now = now
 	deadline := g.importChanges()
-	hasPrefixWork := g.importPrefixes()
-	g.exportSubnets()
+	hasPrefixWork := g.externals.importPrefixes()
+	g.prefixes.exportSubnets()
 	g.exportChanges()
-	if deadline = min(deadline, g.advanceCutOffRacks()); hasPrefixWork || g.exporter.hasWork() {
+	if deadline = min(deadline, g.cutOff.advanceCutOffRacks()); hasPrefixWork || g.exporter.hasWork() {
 		return now
 	}
 	return deadline

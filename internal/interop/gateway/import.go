@@ -164,7 +164,7 @@ func (g *Gateway) importChanges() fabric.Instant {
 	if im.isTopologyStale || g.now >= im.topologyAt {
 		im.isTopologyStale = false
 		im.topologyAt = g.importTopology()
-		g.auditPrefixes()
+		g.externals.auditPrefixes()
 	}
 	for budget := workBudget; budget > 0; budget-- {
 		switch {

@@ -15,6 +15,7 @@ import (
 
 // prefixExporter derives type 5 routes from the subnets and the declarations.
 type prefixExporter struct {
+	gateway *Gateway
 	// hosted holds the tenant segments that have a type 3 route.
 	hosted map[fabric.VNI]*hostedSegment
 	// declarations holds the live records of each VM of a shared tenant segment.
@@ -42,10 +43,10 @@ type prefixRoute struct {
 	prefix   netip.Prefix
 }
 
-func (g *Gateway) findSharedSubnet(vni fabric.VNI) sharedSubnet {
-	table := g.table.GetNetworks()
+func (prefixes *prefixExporter) findSharedSubnet(vni fabric.VNI) sharedSubnet {
+	table := prefixes.gateway.table.GetNetworks()
 	if subnet := table.FindSubnet(vni); subnet != nil {
-		if l3VNI := table.GetNetwork(subnet.Network).VNI; g.segments.Contains(l3VNI) && table.FindL3Network(l3VNI) == subnet.Network {
+		if l3VNI := table.GetNetwork(subnet.Network).VNI; prefixes.gateway.segments.Contains(l3VNI) && table.FindL3Network(l3VNI) == subnet.Network {
 			return sharedSubnet{subnet.Subnet, l3VNI}
 		}
 	}
@@ -70,23 +71,23 @@ func (subnet sharedSubnet) listRoutes(switches ...fabric.RouterID) (routes []pre
 }
 
 // replacePrefixRoutes advertises first, so that a prefix is never without a route in between.
-func (g *Gateway) replacePrefixRoutes(previous, current []prefixRoute) {
-	counts := g.prefixes.counts
+func (prefixes *prefixExporter) replacePrefixRoutes(previous, current []prefixRoute) {
+	counts := prefixes.counts
 	for _, route := range current {
 		if counts[route]++; counts[route] == 1 {
-			g.setPrefixRoute(route, true)
+			prefixes.setPrefixRoute(route, true)
 		}
 	}
 	for _, route := range previous {
 		if counts[route]--; counts[route] == 0 {
 			delete(counts, route)
-			g.setPrefixRoute(route, false)
+			prefixes.setPrefixRoute(route, false)
 		}
 	}
 }
 
 // setPrefixRoute uses an RD per switch, so that the reflector passes every path of a prefix.
-func (g *Gateway) setPrefixRoute(exported prefixRoute, isAdvertised bool) {
+func (prefixes *prefixExporter) setPrefixRoute(exported prefixRoute, isAdvertised bool) {
 	route := bgp.Route{
 		Type: bgp.RoutePrefix, RD: bgp.NewIPv4RD(uint32(exported.switchID), uint16(exported.l3VNI)), Label: uint32(exported.l3VNI),
 		IP: exported.prefix.Addr(), PrefixLength: uint8(exported.prefix.Bits()), Gateway: netip.IPv6Unspecified(),
@@ -94,56 +95,56 @@ func (g *Gateway) setPrefixRoute(exported prefixRoute, isAdvertised bool) {
 	if route.IP.Is4() {
 		route.Gateway = netip.IPv4Unspecified()
 	}
-	g.setRoute(&route, selectIf(isAdvertised, exported.switchID), g.listRoutingCommunities(exported.switchID, exported.l3VNI)...)
+	prefixes.gateway.setRoute(&route, selectIf(isAdvertised, exported.switchID), prefixes.listRoutingCommunities(exported.switchID, exported.l3VNI)...)
 }
 
-func (g *Gateway) listRoutingCommunities(switchID fabric.RouterID, l3VNI fabric.VNI) []bgp.ExtendedCommunity {
-	return []bgp.ExtendedCommunity{g.getRouteTarget(l3VNI), bgp.NewExtendedCommunity(bgp.KindRouterMAC, uint64(vrf.GetRouterMAC(switchID)))}
+func (prefixes *prefixExporter) listRoutingCommunities(switchID fabric.RouterID, l3VNI fabric.VNI) []bgp.ExtendedCommunity {
+	return []bgp.ExtendedCommunity{prefixes.gateway.getRouteTarget(l3VNI), bgp.NewExtendedCommunity(bgp.KindRouterMAC, uint64(vrf.GetRouterMAC(switchID)))}
 }
 
 // exportSubnetHosting follows the start or the end of the type 3 route of key.
-func (g *Gateway) exportSubnetHosting(key floodKey, isHosted bool) {
-	segment := g.prefixes.hosted[key.vni]
+func (prefixes *prefixExporter) exportSubnetHosting(key floodKey, isHosted bool) {
+	segment := prefixes.hosted[key.vni]
 	if segment == nil {
-		segment = &hostedSegment{subnet: g.findSharedSubnet(key.vni)}
-		g.prefixes.hosted[key.vni] = segment
+		segment = &hostedSegment{subnet: prefixes.findSharedSubnet(key.vni)}
+		prefixes.hosted[key.vni] = segment
 		// Its addresses may have been exported under an earlier subnet.
-		if len(g.prefixes.counts) > 0 || segment.subnet.Subnet != nil {
-			g.exporter.rescans.add(key.vni)
+		if len(prefixes.counts) > 0 || segment.subnet.Subnet != nil {
+			prefixes.gateway.exporter.rescans.add(key.vni)
 		}
 	}
 	if isHosted {
 		segment.switches = append(segment.switches, key.switchID)
-		g.replacePrefixRoutes(nil, segment.subnet.listRoutes(key.switchID))
+		prefixes.replacePrefixRoutes(nil, segment.subnet.listRoutes(key.switchID))
 		return
 	}
-	g.replacePrefixRoutes(segment.subnet.listRoutes(key.switchID), nil)
+	prefixes.replacePrefixRoutes(segment.subnet.listRoutes(key.switchID), nil)
 	if segment.switches = slices.DeleteFunc(segment.switches, func(id fabric.RouterID) bool { return id == key.switchID }); len(segment.switches) == 0 {
-		delete(g.prefixes.hosted, key.vni)
+		delete(prefixes.hosted, key.vni)
 	}
 }
 
-func (g *Gateway) exportSubnets() {
-	if !g.prefixes.areSubnetsStale {
+func (prefixes *prefixExporter) exportSubnets() {
+	if !prefixes.areSubnetsStale {
 		return
 	}
-	g.prefixes.areSubnetsStale = false
-	for _, vni := range slices.Sorted(maps.Keys(g.prefixes.hosted)) {
-		if segment, current := g.prefixes.hosted[vni], g.findSharedSubnet(vni); current != segment.subnet {
-			g.replacePrefixRoutes(segment.subnet.listRoutes(segment.switches...), current.listRoutes(segment.switches...))
+	prefixes.areSubnetsStale = false
+	for _, vni := range slices.Sorted(maps.Keys(prefixes.hosted)) {
+		if segment, current := prefixes.hosted[vni], prefixes.findSharedSubnet(vni); current != segment.subnet {
+			prefixes.replacePrefixRoutes(segment.subnet.listRoutes(segment.switches...), current.listRoutes(segment.switches...))
 			segment.subnet = current
-			g.exporter.rescans.add(vni)
+			prefixes.gateway.exporter.rescans.add(vni)
 		}
 	}
 }
 
 // noteDeclaration adds or removes record, unless it is nil or a tombstone.
-func (g *Gateway) noteDeclaration(record *vrf.Record, isAdded bool) {
+func (prefixes *prefixExporter) noteDeclaration(record *vrf.Record, isAdded bool) {
 	if record == nil || record.IsWithdrawn() {
 		return
 	}
-	vm, byVNI := record.Value.(*vrf.Declaration).VM, g.prefixes.declarations
-	if !g.segments.Contains(vm.VNI) {
+	vm, byVNI := record.Value.(*vrf.Declaration).VM, prefixes.declarations
+	if !prefixes.gateway.segments.Contains(vm.VNI) {
 		return
 	}
 	if byVNI[vm.VNI] == nil {
@@ -155,15 +156,15 @@ func (g *Gateway) noteDeclaration(record *vrf.Record, isAdded bool) {
 	} else if len(byMAC[vm.MAC]) == 0 {
 		delete(byMAC, vm.MAC)
 	}
-	g.exporter.addresses.add(vm)
+	prefixes.gateway.exporter.addresses.add(vm)
 }
 
 // listDeclaredRoutes returns the routes for the prefixes of the VM with key, whose other fields current has.
-func (g *Gateway) listDeclaredRoutes(key fabric.Key, current *advertisement) (routes []prefixRoute) {
-	if current.subnet.Subnet == nil || len(g.exporter.racks[current.rack].aliases) == 0 {
+func (prefixes *prefixExporter) listDeclaredRoutes(key fabric.Key, current *advertisement) (routes []prefixRoute) {
+	if current.subnet.Subnet == nil || len(prefixes.gateway.exporter.racks[current.rack].aliases) == 0 {
 		return nil
 	}
-	for _, record := range g.prefixes.declarations[key.VNI][key.MAC] {
+	for _, record := range prefixes.declarations[key.VNI][key.MAC] {
 		for _, prefix := range record.ListPrefixes() {
 			if fabric.RackID(record.Owner) == current.rack {
 				routes = append(routes, prefixRoute{current.nextHop, current.subnet.l3VNI, prefix})
@@ -174,8 +175,8 @@ func (g *Gateway) listDeclaredRoutes(key fabric.Key, current *advertisement) (ro
 }
 
 // rescanDeclarations queues the VMs of vni that have prefixes.
-func (g *Gateway) rescanDeclarations(vni fabric.VNI) {
-	for _, mac := range slices.Sorted(maps.Keys(g.prefixes.declarations[vni])) {
-		g.exporter.addresses.add(fabric.Key{VNI: vni, MAC: mac})
+func (prefixes *prefixExporter) rescanDeclarations(vni fabric.VNI) {
+	for _, mac := range slices.Sorted(maps.Keys(prefixes.declarations[vni])) {
+		prefixes.gateway.exporter.addresses.add(fabric.Key{VNI: vni, MAC: mac})
 	}
 }

@@ -26,6 +26,7 @@ type Networks interface {
 
 // prefixImporter writes the external routes.
 type prefixImporter struct {
+	gateway *Gateway
 	byPath  map[routeKey]*importedPrefix
 	byRoute map[prefixKey]*importedPrefix
 	// slots has nil for each of freeSlots. It covers every record of this gateway.
@@ -61,56 +62,56 @@ type prefixPath struct {
 }
 
 // handlePrefixChange imports a type 5 route, or the host route of a type 2 route with a second label.
-func (g *Gateway) handlePrefixChange(id *routeKey, update *rib.PathChange) error {
-	im := &g.externals
-	if entry := im.byPath[*id]; entry != nil {
-		delete(im.byPath, *id)
+func (externals *prefixImporter) handlePrefixChange(id *routeKey, update *rib.PathChange) error {
+	g := externals.gateway
+	if entry := externals.byPath[*id]; entry != nil {
+		delete(externals.byPath, *id)
 		entry.paths = slices.DeleteFunc(entry.paths, func(path prefixPath) bool { return path.id == *id })
 		g.importer.countRoute(g.importer.vteps[entry.key.vtep], id.speaker, -1)
-		im.changes.add(entry)
+		externals.changes.add(entry)
 	}
 	if update.IsWithdrawn {
 		return nil
 	}
-	route, err := g.convertPrefixRoute(update)
+	route, err := externals.convertPrefixRoute(update)
 	if err != nil {
 		return err
 	}
-	entry := im.getOrCreateEntry(getPrefixKey(route))
-	im.byPath[*id], entry.paths = entry, append(entry.paths, prefixPath{*id, route})
+	entry := externals.getOrCreateEntry(getPrefixKey(route))
+	externals.byPath[*id], entry.paths = entry, append(entry.paths, prefixPath{*id, route})
 	g.importer.countRoute(g.importer.vteps[route.VTEP], id.speaker, 1)
-	delete(im.inherited, entry.slot)
-	im.changes.add(entry)
+	delete(externals.inherited, entry.slot)
+	externals.changes.add(entry)
 	return nil
 }
 
-func (im *prefixImporter) getOrCreateEntry(key prefixKey) *importedPrefix {
-	if entry := im.byRoute[key]; entry != nil {
+func (externals *prefixImporter) getOrCreateEntry(key prefixKey) *importedPrefix {
+	if entry := externals.byRoute[key]; entry != nil {
 		return entry
 	}
-	entry := &importedPrefix{key: key, slot: len(im.slots)}
-	for last := len(im.freeSlots) - 1; last >= 0 && entry.slot == len(im.slots); last-- {
-		if slot := im.freeSlots[last]; im.slots[slot] == nil {
+	entry := &importedPrefix{key: key, slot: len(externals.slots)}
+	for last := len(externals.freeSlots) - 1; last >= 0 && entry.slot == len(externals.slots); last-- {
+		if slot := externals.freeSlots[last]; externals.slots[slot] == nil {
 			entry.slot = slot
 		}
-		im.freeSlots = im.freeSlots[:last]
+		externals.freeSlots = externals.freeSlots[:last]
 	}
-	im.setSlot(entry)
+	externals.setSlot(entry)
 	return entry
 }
 
-func (im *prefixImporter) setSlot(entry *importedPrefix) {
-	for len(im.slots) <= entry.slot {
-		if im.slots = append(im.slots, nil); len(im.slots) <= entry.slot {
-			im.freeSlots = append(im.freeSlots, len(im.slots)-1)
+func (externals *prefixImporter) setSlot(entry *importedPrefix) {
+	for len(externals.slots) <= entry.slot {
+		if externals.slots = append(externals.slots, nil); len(externals.slots) <= entry.slot {
+			externals.freeSlots = append(externals.freeSlots, len(externals.slots)-1)
 		}
 	}
-	if im.slots[entry.slot] = entry; im.byRoute[entry.key] == nil {
-		im.byRoute[entry.key] = entry
+	if externals.slots[entry.slot] = entry; externals.byRoute[entry.key] == nil {
+		externals.byRoute[entry.key] = entry
 	}
 }
 
-func (g *Gateway) convertPrefixRoute(update *rib.PathChange) (*vrf.ExternalRoute, error) {
+func (externals *prefixImporter) convertPrefixRoute(update *rib.PathChange) (*vrf.ExternalRoute, error) {
 	route := update.NLRI.Decode()
 	routerMAC, _ := update.ExtendedCommunities.Find(bgp.KindRouterMAC)
 	converted := &vrf.ExternalRoute{VNI: fabric.VNI(route.Label), RouterMAC: fabric.MAC(routerMAC.Value()), Preference: update.Preference}
@@ -120,12 +121,12 @@ func (g *Gateway) convertPrefixRoute(update *rib.PathChange) (*vrf.ExternalRoute
 		}
 	} else if !route.Gateway.IsUnspecified() {
 		// The label of such a route may be zero (RFC 9136 section 3.1).
-		converted.GatewayIP, converted.VNI = route.Gateway, cmp.Or(converted.VNI, g.findSharedTarget(update.ExtendedCommunities))
+		converted.GatewayIP, converted.VNI = route.Gateway, cmp.Or(converted.VNI, externals.findSharedTarget(update.ExtendedCommunities))
 	}
-	if !g.segments.Contains(converted.VNI) {
+	if !externals.gateway.segments.Contains(converted.VNI) {
 		return nil, errNotShared
 	}
-	from, err := g.findSharingVTEP(update, converted.VNI, route.Tag)
+	from, err := externals.gateway.findSharingVTEP(update, converted.VNI, route.Tag)
 	if err != nil {
 		return nil, err
 	}
@@ -137,10 +138,10 @@ func (g *Gateway) convertPrefixRoute(update *rib.PathChange) (*vrf.ExternalRoute
 }
 
 // findSharedTarget returns the first shared VNI that communities has the route target of, or zero.
-func (g *Gateway) findSharedTarget(communities bgp.ExtendedCommunities) fabric.VNI {
+func (externals *prefixImporter) findSharedTarget(communities bgp.ExtendedCommunities) fabric.VNI {
 	for index := range communities.Len() {
 		for _, vni := range [...]fabric.VNI{fabric.VNI(communities.At(index)), fabric.VNI(uint16(communities.At(index)))} {
-			if g.segments.Contains(vni) && g.hasRouteTarget(communities, vni) {
+			if externals.gateway.segments.Contains(vni) && externals.gateway.hasRouteTarget(communities, vni) {
 				return vni
 			}
 		}
@@ -149,46 +150,46 @@ func (g *Gateway) findSharedTarget(communities bgp.ExtendedCommunities) fabric.V
 }
 
 // noteExternalRoute follows the merge of a record of any gateway.
-func (g *Gateway) noteExternalRoute(record *vrf.Record) {
-	im, writer, slot := &g.externals, fabric.RouterID(record.Owner), int(record.Index)
+func (externals *prefixImporter) noteExternalRoute(record *vrf.Record) {
+	writer, slot := fabric.RouterID(record.Owner), int(record.Index)
 	route, isLive := record.Value.(*vrf.ExternalRoute)
-	if im.written[writer] == nil {
-		im.written[writer] = map[uint32]*vrf.ExternalRoute{}
+	if externals.written[writer] == nil {
+		externals.written[writer] = map[uint32]*vrf.ExternalRoute{}
 	}
-	if im.written[writer][record.Index] = route; !isLive {
-		delete(im.written[writer], record.Index)
+	if externals.written[writer][record.Index] = route; !isLive {
+		delete(externals.written[writer], record.Index)
 	}
 	switch {
-	case writer != g.routerID:
-	case slot < len(im.slots) && im.slots[slot] != nil:
-		im.changes.add(im.slots[slot])
+	case writer != externals.gateway.routerID:
+	case slot < len(externals.slots) && externals.slots[slot] != nil:
+		externals.changes.add(externals.slots[slot])
 	case isLive:
-		im.setSlot(&importedPrefix{key: getPrefixKey(route), slot: slot})
-		im.inherited[slot], g.importer.isTopologyStale = true, true
+		externals.setSlot(&importedPrefix{key: getPrefixKey(route), slot: slot})
+		externals.inherited[slot], externals.gateway.importer.isTopologyStale = true, true
 	}
 }
 
 // importPrefixes reports whether work remains.
-func (g *Gateway) importPrefixes() (hasWork bool) {
-	im := &g.externals
-	for budget := workBudget; budget > 0 && im.changes.getLength() > 0; budget-- {
-		entry := im.changes.takeFirst()
+func (externals *prefixImporter) importPrefixes() (hasWork bool) {
+	for budget := workBudget; budget > 0 && externals.changes.getLength() > 0; budget-- {
+		entry := externals.changes.takeFirst()
 		switch {
-		case im.slots[entry.slot] != entry || im.inherited[entry.slot]:
+		case externals.slots[entry.slot] != entry || externals.inherited[entry.slot]:
 		case len(entry.paths) > 0:
 			best := slices.MaxFunc(entry.paths, func(left, right prefixPath) int { return cmp.Compare(left.route.Preference, right.route.Preference) })
-			g.writeSlot(g.routerID, uint32(entry.slot), best.route)
+			externals.writeSlot(externals.gateway.routerID, uint32(entry.slot), best.route)
 		default:
-			g.writeSlot(g.routerID, uint32(entry.slot), nil)
-			if im.slots[entry.slot], im.freeSlots = nil, append(im.freeSlots, entry.slot); im.byRoute[entry.key] == entry {
-				delete(im.byRoute, entry.key)
+			externals.writeSlot(externals.gateway.routerID, uint32(entry.slot), nil)
+			if externals.slots[entry.slot], externals.freeSlots = nil, append(externals.freeSlots, entry.slot); externals.byRoute[entry.key] == entry {
+				delete(externals.byRoute, entry.key)
 			}
 		}
 	}
-	return im.changes.getLength() > 0
+	return externals.changes.getLength() > 0
 }
 
-func (g *Gateway) writeSlot(writer fabric.RouterID, slot uint32, value vrf.Value) {
+func (externals *prefixImporter) writeSlot(writer fabric.RouterID, slot uint32, value vrf.Value) {
+	g := externals.gateway
 	table, key := g.table.GetNetworks(), vrf.Key{Kind: vrf.KindExternalRoute, Owner: uint64(writer), Index: slot}
 	if !vrf.IsEqual(table.GetValue(key), value) {
 		g.table.WriteNetworkRecord(table.MakeSuccessor(g.table.GetFabricTime(g.now), key, value))
@@ -197,21 +198,21 @@ func (g *Gateway) writeSlot(writer fabric.RouterID, slot uint32, value vrf.Value
 
 // auditPrefixes follows importTopology. It withdraws the records of an earlier process, and of a gateway that is out of
 // reach, once this one has the routes of their VTEP. That gateway writes them again when it returns.
-func (g *Gateway) auditPrefixes() {
-	im := &g.externals
-	for _, slot := range slices.Sorted(maps.Keys(im.inherited)) {
-		if from := g.importer.vteps[im.slots[slot].key.vtep]; from == nil || from.isGone || from.session == rib.SourceSynchronized {
-			delete(im.inherited, slot)
-			im.changes.add(im.slots[slot])
+func (externals *prefixImporter) auditPrefixes() {
+	g := externals.gateway
+	for _, slot := range slices.Sorted(maps.Keys(externals.inherited)) {
+		if from := g.importer.vteps[externals.slots[slot].key.vtep]; from == nil || from.isGone || from.session == rib.SourceSynchronized {
+			delete(externals.inherited, slot)
+			externals.changes.add(externals.slots[slot])
 		}
 	}
-	for _, writer := range slices.Sorted(maps.Keys(im.written)) {
+	for _, writer := range slices.Sorted(maps.Keys(externals.written)) {
 		if g.table.IsReflectorReachable(writer) || writer == g.routerID {
 			continue
 		}
-		for _, slot := range slices.Sorted(maps.Keys(im.written[writer])) {
-			if from := g.importer.vteps[im.written[writer][slot].VTEP]; from != nil && from.session == rib.SourceSynchronized {
-				g.writeSlot(writer, slot, nil)
+		for _, slot := range slices.Sorted(maps.Keys(externals.written[writer])) {
+			if from := g.importer.vteps[externals.written[writer][slot].VTEP]; from != nil && from.session == rib.SourceSynchronized {
+				externals.writeSlot(writer, slot, nil)
 			}
 		}
 	}
@@ -221,10 +222,10 @@ func (g *Gateway) auditPrefixes() {
 func (g *Gateway) NoteNetworkRecord(previous, record *vrf.Record) {
 	switch record.Kind {
 	case vrf.KindDeclaration:
-		g.noteDeclaration(previous, false)
-		g.noteDeclaration(record, true)
+		g.prefixes.noteDeclaration(previous, false)
+		g.prefixes.noteDeclaration(record, true)
 	case vrf.KindExternalRoute:
-		g.noteExternalRoute(record)
+		g.externals.noteExternalRoute(record)
 	default:
 		g.prefixes.areSubnetsStale = true
 	}

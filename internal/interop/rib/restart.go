@@ -83,7 +83,7 @@ func (rib *RIB) runRestartTimers(from *source) {
 			return
 		}
 		timers.restartEndsAt, timers.staleEndsAt, from.demotedBelow = fabric.Never, fabric.Never, from.epoch
-		rib.startSweep()
+		rib.sweep.startSweep()
 	}
 	if rib.now >= timers.longLivedEndsAt {
 		rib.deleteStalePaths(from)
@@ -104,6 +104,6 @@ func (rib *RIB) DeleteRetainedPaths(isAllowed func(fabric.IPv4) bool) {
 func (rib *RIB) deleteStalePaths(from *source) {
 	from.restart, from.deletedBelow = stoppedTimers, from.epoch
 	if from.pathCount > from.currentPathCount {
-		rib.startSweep()
+		rib.sweep.startSweep()
 	}
 }

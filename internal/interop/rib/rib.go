@@ -148,6 +148,7 @@ func New(config Config, network node.Network) *RIB {
 		config: config, network: network, hashSeed: maphash.MakeSeed(), formerTargets: map[routeID][]filterKey{},
 		connections: map[node.ConnectionID]*peer{}, candidates: map[uint32]pathID{}, maintenanceAt: fabric.Never,
 	}
+	rib.sweep.rib = rib
 	rib.findSource(config.RouterID)
 	return rib
 }
@@ -223,10 +224,10 @@ func (rib *RIB) Advance(now fabric.Instant) fabric.Instant {
 		rib.runMaintenance()
 	}
 	rib.budget = maintenanceBudget
-	rib.continueSweep()
+	rib.sweep.continueSweep()
 	hasWork := rib.budget <= 0
 	rib.budget = maintenanceBudget
-	rib.collectTombstones()
+	rib.sweep.collectTombstones()
 	hasWork = hasWork || rib.budget <= 0 || rib.sweep.isRequested
 	rib.budget = sendBudget
 	rib.sendRoutes()
@@ -256,7 +257,7 @@ func (rib *RIB) runMaintenance() {
 	for _, from := range rib.sources {
 		rib.runRestartTimers(from)
 	}
-	if rib.evictChunks() {
+	if rib.sweep.evictChunks() {
 		rib.scheduleMaintenance()
 	}
 }

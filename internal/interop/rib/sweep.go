@@ -16,6 +16,7 @@ const (
 
 // sweep is one pass over all routes, which applies the epoch limits of every source.
 type sweep struct {
+	rib *RIB
 	// segmentRoutes is swept first, so that a mass withdrawal precedes the addresses.
 	segmentRoutes []routeID
 	isRequested   bool
@@ -26,32 +27,33 @@ type sweep struct {
 	remainingCount int
 }
 
-func (rib *RIB) startSweep() { rib.sweep.isRequested = true }
+func (sweeper *sweep) startSweep() { sweeper.isRequested = true }
 
-func (rib *RIB) continueSweep() {
-	pass := &rib.sweep
-	pass.isRunning = true
-	defer func() { pass.isRunning = false }()
-	if pass.isRequested {
-		pass.isRequested, pass.limit, pass.remainingCount = false, rib.routes.last, int(rib.routes.last)
-		pass.segmentRoutes = pass.segmentRoutes[:0]
+func (sweeper *sweep) continueSweep() {
+	rib := sweeper.rib
+	sweeper.isRunning = true
+	defer func() { sweeper.isRunning = false }()
+	if sweeper.isRequested {
+		sweeper.isRequested, sweeper.limit, sweeper.remainingCount = false, rib.routes.last, int(rib.routes.last)
+		sweeper.segmentRoutes = sweeper.segmentRoutes[:0]
 		for _, page := range rib.logs[classSegment].pages {
 			for _, slot := range page.slots {
-				pass.segmentRoutes = append(pass.segmentRoutes, slot.route)
+				sweeper.segmentRoutes = append(sweeper.segmentRoutes, slot.route)
 			}
 		}
 	}
-	for ; len(pass.segmentRoutes) > 0 && rib.budget > 0; pass.segmentRoutes = pass.segmentRoutes[1:] {
-		rib.sweepRoute(pass.segmentRoutes[0])
+	for ; len(sweeper.segmentRoutes) > 0 && rib.budget > 0; sweeper.segmentRoutes = sweeper.segmentRoutes[1:] {
+		sweeper.sweepRoute(sweeper.segmentRoutes[0])
 	}
-	for ; pass.remainingCount > 0 && rib.budget > 0; pass.remainingCount-- {
-		pass.next = pass.next%pass.limit + 1
-		rib.sweepRoute(pass.next)
+	for ; sweeper.remainingCount > 0 && rib.budget > 0; sweeper.remainingCount-- {
+		sweeper.next = sweeper.next%sweeper.limit + 1
+		sweeper.sweepRoute(sweeper.next)
 	}
 }
 
 // sweepRoute accepts an ID that is zero or free, since such a route has no paths.
-func (rib *RIB) sweepRoute(id routeID) {
+func (sweeper *sweep) sweepRoute(id routeID) {
+	rib := sweeper.rib
 	rib.budget--
 	for link := &rib.routes.get(id).paths; *link != 0; {
 		stored := rib.paths.get(*link)
@@ -76,14 +78,15 @@ func (rib *RIB) sweepRoute(id routeID) {
 
 // collectTombstones frees the oldest tombstones that every cursor has passed. If the queue has
 // outgrown the table, it closes the peer that holds it up, which bounds memory.
-func (rib *RIB) collectTombstones() {
+func (sweeper *sweep) collectTombstones() {
+	rib := sweeper.rib
 	for len(rib.tombstones) > 0 && rib.budget > 0 {
 		oldest := rib.tombstones[0]
 		if rib.isCurrent(oldest) {
 			if len(rib.tombstones) <= rib.config.maxRetainedTombstones && rib.now.Sub(oldest.createdAt) < tombstoneRetention {
 				return
 			}
-			if slowPeer := rib.findUnsentPeer(oldest); slowPeer != nil {
+			if slowPeer := sweeper.findUnsentPeer(oldest); slowPeer != nil {
 				if len(rib.tombstones) <= 4*rib.config.maxRetainedTombstones+rib.peakRouteCount {
 					return
 				}
@@ -97,8 +100,8 @@ func (rib *RIB) collectTombstones() {
 	}
 }
 
-func (rib *RIB) findUnsentPeer(queued tombstone) *peer {
-	for _, to := range rib.peers {
+func (sweeper *sweep) findUnsentPeer(queued tombstone) *peer {
+	for _, to := range sweeper.rib.peers {
 		if to.isStarted && to.cursors[queued.class] <= queued.position {
 			return to
 		}
@@ -107,7 +110,8 @@ func (rib *RIB) findUnsentPeer(queued tombstone) *peer {
 }
 
 // evictChunks discards the encodings that no cursor has yet to read.
-func (rib *RIB) evictChunks() (hasChunks bool) {
+func (sweeper *sweep) evictChunks() (hasChunks bool) {
+	rib := sweeper.rib
 	for priority := range classCount {
 		limit := rib.logs[priority].end
 		for _, to := range rib.peers {

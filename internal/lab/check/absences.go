@@ -11,7 +11,7 @@ import (
 // is not NoRack, the switch imports the tenant segment only for a copy that points there.
 func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabric.RackID) {
 	// A restarted router must also have what was acknowledged while it was down.
-	restart, isRestarted := c.findStartup(at)
+	restart, isRestarted := c.copies.findStartup(at)
 	missed := -1
 	if isRestarted {
 		missed = c.vm.findAcknowledgedLocationEpoch(restart.start)
@@ -27,7 +27,7 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	isCopy := func(held heldRecord) bool {
 		mayBeReplaced := held.acknowledgedAt != 0 && c.vm.findLocationEpoch(held.acknowledgedAt) < c.vm.findLocationEpoch(at)
 		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own && !mayBeReplaced) &&
-			(held.acknowledgedAt == 0 || !c.hasStoredTimeout(held.source, held.rack, interval{held.acknowledgedAt, at}))
+			(held.acknowledgedAt == 0 || !c.copies.hasStoredTimeout(held.source, held.rack, interval{held.acknowledgedAt, at}))
 	}
 	// A location from before a deletion is no copy of the address that was created afterwards.
 	created := c.vm.findCreation(at)
@@ -36,21 +36,21 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	}
 	var source *router
 	if isKnown {
-		source = c.findRequiredCopy(at, created, isCurrentCopy)
+		source = c.copies.findRequiredCopy(at, created, isCurrentCopy)
 	}
 	if source == nil && isMissed {
-		isMissedLocationEpoch := c.newLocationEpochFilter(missed, at)
-		source = c.findRecoveryCopy(restart, func(held heldRecord) bool { return isCopy(held) && isMissedLocationEpoch(held) })
+		isMissedLocationEpoch := c.copies.newLocationEpochFilter(missed, at)
+		source = c.copies.findRecoveryCopy(restart, func(held heldRecord) bool { return isCopy(held) && isMissedLocationEpoch(held) })
 	}
 	if source != nil {
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
 		return
 	}
-	if c.countCopyExemption(c.classifyAbsence(at)); isKnown {
-		c.checkSlowCopy(at, isCurrentCopy)
+	if c.copies.countCopyExemption(c.copies.classifyAbsence(at)); isKnown {
+		c.copies.checkSlowCopy(at, isCurrentCopy)
 	}
 	for _, absence := range c.listAbsences(at) {
-		c.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), absence, isCopy, func(now fabric.Instant) bool {
+		c.copies.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), absence, isCopy, func(now fabric.Instant) bool {
 			return isKnown && c.isDurable(now, known.locationEpoch) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
 		})
 	}

@@ -19,23 +19,23 @@ type broadcastLoss struct {
 // explainBroadcastLoss returns broadcastLoss.reason for sent, which should have reached the rack id by arrivalLimit.
 // hasPath is false without a physical path, and during a re-election.
 func (w *worker) explainBroadcastLoss(sent *packet, id fabric.RackID, host *hosting, arrivalLimit fabric.Instant) (reason string, hasPath bool) {
-	route, instant := w.newBroadcastPath(sent, id, host), interval{sent.sentAt, sent.sentAt + 1}
+	route, instant := w.paths.newBroadcastPath(sent, id, host), interval{sent.sentAt, sent.sentAt + 1}
 	route.choices = []choice{{instant, sent.ingress}}
-	if w.mayReelect(route, interval{sent.sentAt.Add(-broadcastDeadline), arrivalLimit}) {
+	if w.paths.mayReelect(route, interval{sent.sentAt.Add(-broadcastDeadline), arrivalLimit}) {
 		return "", false
 	}
 	isOverdue := func(networks *view, hasLAGLimits bool) bool {
 		if hasLAGLimits {
-			return w.hasSurvivingPath(networks.move, route, instant) && w.mustKnowSegment(networks, sent.ingress, host.segment, sent.sentAt)
+			return w.paths.hasSurvivingPath(networks.move, route, instant) && w.mustKnowSegment(networks, sent.ingress, host.segment, sent.sentAt)
 		}
-		return w.hasAnyPath(networks.move, route, sent.sentAt) && slices.ContainsFunc(w.racks[sent.source].links, func(l *link) bool {
+		return w.paths.hasAnyPath(networks.move, route, sent.sentAt) && slices.ContainsFunc(w.racks[sent.source].links, func(l *link) bool {
 			return w.mustKnowSegment(networks, l.owner.ID, host.segment, sent.sentAt)
 		})
 	}
 	if isOverdue(w.due, true) {
 		return "", true
 	}
-	if reason = w.explainDelay(instant, isOverdue); reason == "" && w.hasAnyPath(w.physical.move, route, sent.sentAt) {
+	if reason = w.explainDelay(instant, isOverdue); reason == "" && w.paths.hasAnyPath(w.physical.move, route, sent.sentAt) {
 		w.exempted[exemptSegmentUnknown]++
 	}
 	return reason, reason != ""
@@ -43,7 +43,8 @@ func (w *worker) explainBroadcastLoss(sent *packet, id fabric.RackID, host *host
 
 // mayReelect reports whether a partition, a reflector, or a link or switch of either rack of route changes during
 // span. A broadcast may be dropped then, and the background is too sparse to show for how long.
-func (c *checker) mayReelect(route path, span interval) bool {
+func (finder *pathFinder) mayReelect(route path, span interval) bool {
+	c := finder.checker
 	first, links := c.due.current.getNetwork(span.start), slices.Concat(c.racks[route.source].links, c.racks[route.destination].links)
 	return c.due.current.findFirst(span, func(state *network, _ fabric.Instant) bool {
 		hasChanged := func(r *router) bool { return state.routers[r.index] != first.routers[r.index] }

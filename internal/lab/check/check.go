@@ -50,6 +50,9 @@ type checker struct {
 	loadSwitchTables func()
 	// keepsSwitchTables is set once loadSwitchTables has been called.
 	keepsSwitchTables atomic.Bool
+	reader            logReader
+	paths             pathFinder
+	delivery          deliveryReporter
 }
 
 // worker is the state of one goroutine.
@@ -81,7 +84,7 @@ func Check(input *Input) (*report.Report, error) {
 // indexHistory reads what the checks of all racks and routers share, and returns the findings that need no worker.
 func (c *checker) indexHistory() (*findings, error) {
 	results := c.newFindings()
-	if err := c.scanLogs(); err != nil {
+	if err := c.reader.scanLogs(); err != nil {
 		return nil, err
 	}
 	if err := c.indexPackets(&results.packetCounts); err != nil {
@@ -128,7 +131,7 @@ func (c *checker) buildReport(results *findings) *report.Report {
 	c.reportFindings(results, output)
 	c.reportRecovery(results, output)
 	c.reportForwarding(output)
-	c.reportDeliveries(results, output)
+	c.delivery.reportDeliveries(results, output)
 	c.reportMissing(output)
 	return output
 }
@@ -149,6 +152,7 @@ func newChecker(input *Input) (*checker, error) {
 		}
 	}
 	c := &checker{model: newModel(input.Oracle, input.Run.LoadStart), run: input.Run, missing: input.Missing}
+	c.reader, c.paths, c.delivery = logReader{checker: c}, pathFinder{checker: c}, deliveryReporter{checker: c}
 	for index := range input.Run.Faults {
 		resolved, err := c.resolveFault(index, &input.Run.Faults[index])
 		if err != nil {
@@ -158,7 +162,7 @@ func newChecker(input *Input) (*checker, error) {
 	}
 	c.listFailures()
 	for _, current := range c.routers {
-		current.loadTable = sync.OnceValue(func() *table { return c.parseTable(current) })
+		current.loadTable = sync.OnceValue(func() *table { return c.reader.parseTable(current) })
 	}
 	size := 0
 	for index := range input.Logs {
@@ -172,7 +176,7 @@ func newChecker(input *Input) (*checker, error) {
 		c.runParallel(len(c.switches), func(_ *worker, index int) { c.switches[index].loadTable() })
 	})
 	c.markMissing()
-	return c, c.assignLogs(input.Logs)
+	return c, c.reader.assignLogs(input.Logs)
 }
 
 // runParallel calls process for each index below count.

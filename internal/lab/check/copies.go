@@ -26,7 +26,8 @@ type heldRecord struct {
 type copyFilter func(held heldRecord) bool
 
 // newLocationEpochFilter selects the records of the location epoch first, and of later location epochs and deletions up to at.
-func (c *routerCheck) newLocationEpochFilter(first int, at fabric.Instant) copyFilter {
+func (search *copySearch) newLocationEpochFilter(first int, at fabric.Instant) copyFilter {
+	c := search.check
 	return func(held heldRecord) bool {
 		return c.vm.findNextLocationEpoch(first, held.rack, at) >= 0 &&
 			(held.rack != fabric.NoRack && c.vm.findNextLocationEpoch(0, held.rack, at) >= first || c.findEarliestLocationEpoch(held.source, held.knownAt) >= first)
@@ -34,21 +35,21 @@ func (c *routerCheck) newLocationEpochFilter(first int, at fabric.Instant) copyF
 }
 
 // canLearnLocationEpoch reports whether an answer at at must reflect the given location epoch or a later one.
-func (c *routerCheck) canLearnLocationEpoch(first int, at fabric.Instant) bool {
-	return c.findRequiredCopy(at, first, c.newLocationEpochFilter(first, at)) != nil
+func (search *copySearch) canLearnLocationEpoch(first int, at fabric.Instant) bool {
+	return search.findRequiredCopy(at, first, search.newLocationEpochFilter(first, at)) != nil
 }
 
 // findRequiredCopy returns a router whose copy of the given location epoch an answer at at must include, or nil if exemption 1
 // or 7 applies. An answer that skips a copy is exempted only if a recovery that led to it could skip that copy,
 // and even then only until the copy has been reachable for moveDeadline.
-func (c *routerCheck) findRequiredCopy(at fabric.Instant, locationEpoch int, isCopy copyFilter) (source *router) {
-	if !c.oracle.HasScaledTimers {
-		if source = c.findLastingCopy(at, isCopy); source != nil {
+func (search *copySearch) findRequiredCopy(at fabric.Instant, locationEpoch int, isCopy copyFilter) (source *router) {
+	if !search.check.oracle.HasScaledTimers {
+		if source = search.findLastingCopy(at, isCopy); source != nil {
 			return source
 		}
 	}
-	for _, current := range c.listRecoveries(at, c.vm.locationEpochs[locationEpoch].start) {
-		if source = c.findRecoveryCopy(current, isCopy); source == nil {
+	for _, current := range search.listRecoveries(at, search.check.vm.locationEpochs[locationEpoch].start) {
+		if source = search.findRecoveryCopy(current, isCopy); source == nil {
 			break
 		}
 	}
@@ -56,29 +57,31 @@ func (c *routerCheck) findRequiredCopy(at fabric.Instant, locationEpoch int, isC
 }
 
 // findLastingCopy returns a router whose copy has been reachable for moveDeadline and has had time to arrive by at, or nil.
-func (c *routerCheck) findLastingCopy(at fabric.Instant, isCopy copyFilter) *router {
-	return c.findReachableCopy(c.lasting.getNetwork(at), at, c.getMinCopyAge(at), isCopy)
+func (search *copySearch) findLastingCopy(at fabric.Instant, isCopy copyFilter) *router {
+	return search.findReachableCopy(search.check.lasting.getNetwork(at), at, search.getMinCopyAge(at), isCopy)
 }
 
 // checkSlowCopy handles an answer at at that no recovery had to give a copy. With scaled timers, a node that
 // lacks a lasting one has missed a deadline.
-func (c *routerCheck) checkSlowCopy(at fabric.Instant, isCopy copyFilter) {
+func (search *copySearch) checkSlowCopy(at fabric.Instant, isCopy copyFilter) {
+	c := search.check
 	if !c.oracle.HasScaledTimers {
 		return
 	}
-	if source := c.findLastingCopy(at, isCopy); source != nil {
+	if source := search.findLastingCopy(at, isCopy); source != nil {
 		c.addViolation(report.LateMoves, c.newAddressFinding(at), "answered before the copy on %s had arrived", source.Name)
 	}
 }
 
 // checkCopyDeadline applies the deadline of a move to a record that the checked router lacks during span, from when a
 // copy is reachable. isNeeded reports whether the router must still get the record at an instant.
-func (c *routerCheck) checkCopyDeadline(violation report.Violation, span interval, isCopy copyFilter, isNeeded func(now fabric.Instant) bool) {
+func (search *copySearch) checkCopyDeadline(violation report.Violation, span interval, isCopy copyFilter, isNeeded func(now fabric.Instant) bool) {
+	c := search.check
 	var source *router
 	findOverdue := func(networks *view) fabric.Instant {
 		return networks.move.findFirst(interval{span.start.Add(moveDeadline), span.end}, func(state *network, now fabric.Instant) bool {
 			if source = nil; isNeeded(now) {
-				source = c.findReachableCopy(state, now, moveDeadline, isCopy)
+				source = search.findReachableCopy(state, now, moveDeadline, isCopy)
 			}
 			return source != nil
 		})
@@ -97,8 +100,9 @@ func (c *routerCheck) checkCopyDeadline(violation report.Violation, span interva
 // getMinCopyAge returns how long before at a copy must have existed. A route that was advertised after the
 // checked router's restart, and may need retransmissions, has moveDeadline to arrive. Until then only the
 // copies from before it count.
-func (c *routerCheck) getMinCopyAge(at fabric.Instant) time.Duration {
-	minAge, state := c.getTransitTime(at), c.lasting.getNetwork(at)
+func (search *copySearch) getMinCopyAge(at fabric.Instant) time.Duration {
+	c := search.check
+	minAge, state := search.getTransitTime(at), c.lasting.getNetwork(at)
 	hasLoss := func(r *router) bool { return state.routers[r.index].loss > 0 && state.areJoined(c.router, r) }
 	for _, process := range c.router.incarnations[1:] {
 		recent := interval{max(process.start, at.Add(-moveDeadline)), at}
@@ -113,7 +117,8 @@ func (c *routerCheck) getMinCopyAge(at fabric.Instant) time.Duration {
 
 // getTransitTime returns how long a copy may be on its way at at: through one reflector to another,
 // and from there to the checked router.
-func (c *routerCheck) getTransitTime(at fabric.Instant) time.Duration {
+func (search *copySearch) getTransitTime(at fabric.Instant) time.Duration {
+	c := search.check
 	state := c.lasting.getNetwork(at)
 	delay := state.routers[c.router.index].delay
 	for _, reflector := range c.reflectors {
@@ -126,17 +131,18 @@ func (c *routerCheck) getTransitTime(at fabric.Instant) time.Duration {
 
 // findReachableCopy returns a router that state joins to the checked one, and for whose table or disk
 // isCopy held minAge before at. It returns nil if there is none.
-func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAge time.Duration, isCopy copyFilter) *router {
+func (search *copySearch) findReachableCopy(state *network, at fabric.Instant, minAge time.Duration, isCopy copyFilter) *router {
+	c := search.check
 	for _, source := range c.routers {
 		if source != c.router && !state.areJoined(c.router, source) {
 			continue
 		}
 		// Another router can use a disk after moveDeadline.
 		if index := source.findStartup(at); index > 0 && (source == c.router || at >= source.incarnations[index].start.Add(moveDeadline)) &&
-			c.hasStoredCopy(source, index, at, isCopy) {
+			search.hasStoredCopy(source, index, at, isCopy) {
 			return source
 		}
-		if source != c.router && c.hasTableCopy(source, interval{at.Add(-minAge), at}, isCopy) {
+		if source != c.router && search.hasTableCopy(source, interval{at.Add(-minAge), at}, isCopy) {
 			return source
 		}
 	}
@@ -144,7 +150,8 @@ func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAg
 }
 
 // hasTableCopy reports whether the table of source had a copy at the start of span, and has not lost it by the end.
-func (c *routerCheck) hasTableCopy(source *router, span interval, isCopy copyFilter) bool {
+func (search *copySearch) hasTableCopy(source *router, span interval, isCopy copyFilter) bool {
+	c := search.check
 	if !source.isReflector {
 		c.loadSwitchTables()
 	}
@@ -157,12 +164,13 @@ func (c *routerCheck) hasTableCopy(source *router, span interval, isCopy copyFil
 		return false
 	}
 	isKept := held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, span.end).rack != fabric.NoRack || isCopy(heldRecord{source: source, rack: fabric.NoRack, knownAt: span.start})
-	return isKept && (source.hasRack(held.rack) || !c.isBeyondRetention(source, span))
+	return isKept && (source.hasRack(held.rack) || !search.isBeyondRetention(source, span))
 }
 
 // isBeyondRetention reports whether exemption 7 counts the table of source as lost during span: it is a switch that has not
 // been served since an absence of at least the tombstone retention, which ended less than restartDeadline before.
-func (c *routerCheck) isBeyondRetention(source *router, span interval) bool {
+func (search *copySearch) isBeyondRetention(source *router, span interval) bool {
+	c := search.check
 	index := slices.IndexFunc(source.incarnations, func(process *incarnation) bool { return process.contains(span.start) })
 	if source.isReflector || index < 0 || span.start.Sub(c.run.LoadStart) < c.oracle.TombstoneRetention {
 		return false
@@ -176,7 +184,8 @@ func (c *routerCheck) isBeyondRetention(source *router, span interval) bool {
 }
 
 // classifyAbsence returns the exemption for an address of which no copy is required at at.
-func (c *routerCheck) classifyAbsence(at fabric.Instant) string {
+func (search *copySearch) classifyAbsence(at fabric.Instant) string {
+	c := search.check
 	exemption := exemptionCopiesLost
 	for _, source := range c.routers {
 		if !source.isReflector {
@@ -185,12 +194,12 @@ func (c *routerCheck) classifyAbsence(at fabric.Instant) string {
 		isAnyCopy := func(heldRecord) bool { return true }
 		switch process := source.findLastStart(at); {
 		case c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack:
-			if !c.isBeyondRetention(source, interval{at, at}) {
+			if !search.isBeyondRetention(source, interval{at, at}) {
 				return exemptionCopyUnreachable
 			}
 			exemption = exemptionCopyBeyondRetention
 		case !source.isReflector:
-		case !process.contains(at) && c.hasKeptCopy(source, process.end, at, isAnyCopy):
+		case !process.contains(at) && search.hasKeptCopy(source, process.end, at, isAnyCopy):
 			return exemptionCopyUnreachable
 		case c.hasOldDisk(source, process) && at.Sub(c.run.LoadStart) >= c.oracle.TombstoneRetention && c.vm.findCreation(at) == 0:
 			exemption = exemptionCopyBeyondRetention

@@ -10,8 +10,14 @@ import (
 
 // This file counts the unicast packets that were lost or reordered. Nothing is exempt, and nothing is a violation.
 
+// deliveryReporter reports the loss, the reordering and the blackouts of unicast flows.
+type deliveryReporter struct {
+	checker *checker
+}
+
 // reportDeliveries counts the unicast packets, and measures the move flows.
-func (c *checker) reportDeliveries(results *findings, output *report.Report) {
+func (reporter *deliveryReporter) reportDeliveries(results *findings, output *report.Report) {
+	c := reporter.checker
 	var blackouts []float64
 	for first, end := 0, 0; first < len(c.packets); first = end {
 		id := c.packets[first].id.Flow
@@ -20,21 +26,22 @@ func (c *checker) reportDeliveries(results *findings, output *report.Report) {
 		}
 		isMoveFlow, isRestartFlow := c.oracle.MoveFlows[id], c.oracle.RestartFlows[id] != 0
 		if isMoveFlow {
-			blackouts = append(blackouts, c.measureBlackout(first, end, results))
+			blackouts = append(blackouts, reporter.measureBlackout(first, end, results))
 		} else if !isRestartFlow {
-			c.countUnicast(first, end, results, output)
+			reporter.countUnicast(first, end, results, output)
 		}
 		// Each background packet is a flow of its own.
 		if isMoveFlow || isRestartFlow || c.packets[first].isProbe {
-			output.Packets.UnicastReordered += c.countReordered(first, end)
+			output.Packets.UnicastReordered += reporter.countReordered(first, end)
 		}
 	}
 	output.MoveBlackout = report.NewDistribution(blackouts)
-	c.reportPreparedMoves(output)
+	reporter.reportPreparedMoves(output)
 }
 
 // measureBlackout returns the longest time without a delivery of the packets first to below end, in milliseconds.
-func (c *checker) measureBlackout(first, end int, results *findings) float64 {
+func (reporter *deliveryReporter) measureBlackout(first, end int, results *findings) float64 {
+	c := reporter.checker
 	// The wait for the first delivery includes the transit time, so it is a gap only after a loss.
 	var instants []fabric.Instant
 	for index := first; index < end; index++ {
@@ -51,12 +58,13 @@ func (c *checker) measureBlackout(first, end int, results *findings) float64 {
 			longest = current
 		}
 	}
-	c.addBlackoutSample(&c.packets[first], longest, results)
+	reporter.addBlackoutSample(&c.packets[first], longest, results)
 	return convertToMilliseconds(longest.getDuration())
 }
 
 // addBlackoutSample describes the longest gap of the move flow that starts with sent.
-func (c *checker) addBlackoutSample(sent *packet, longest gap, results *findings) {
+func (reporter *deliveryReporter) addBlackoutSample(sent *packet, longest gap, results *findings) {
+	c := reporter.checker
 	index, _ := c.findVM(sent.destination)
 	vm := &c.vms[index]
 	if before := vm.findLocationEpoch(sent.sentAt); before+1 < len(vm.locationEpochs) {
@@ -68,10 +76,10 @@ func (c *checker) addBlackoutSample(sent *packet, longest gap, results *findings
 }
 
 // countReordered returns how many of the packets first to below end were delivered before an earlier one.
-func (c *checker) countReordered(first, end int) (count int) {
+func (reporter *deliveryReporter) countReordered(first, end int) (count int) {
 	lastDelivery := int64(0)
 	for index := first; index < end; index++ {
-		at := c.deliveries[index].Load()
+		at := reporter.checker.deliveries[index].Load()
 		if at != 0 && at < lastDelivery {
 			count++
 		}
@@ -81,23 +89,24 @@ func (c *checker) countReordered(first, end int) (count int) {
 }
 
 // countUnicast counts the packets first to below end.
-func (c *checker) countUnicast(first, end int, results *findings, output *report.Report) {
+func (reporter *deliveryReporter) countUnicast(first, end int, results *findings, output *report.Report) {
 	for index := first; index < end; index++ {
-		sent := &c.packets[index]
+		sent := &reporter.checker.packets[index]
 		if sent.isBroadcast() {
 			continue
 		}
-		if output.Packets.UnicastSent++; c.deliveries[index].Load() != 0 {
+		if output.Packets.UnicastSent++; reporter.checker.deliveries[index].Load() != 0 {
 			output.Packets.UnicastDelivered++
 		} else {
-			c.attributeLoss(sent, results, output)
+			reporter.attributeLoss(sent, results, output)
 		}
 	}
 }
 
 // attributeLoss counts sent for each fault that touches one of its racks at that time, or evacuates its VM. A partition or
 // a fault of reflectors can touch any packet, except one that a move explains which met its deadline.
-func (c *checker) attributeLoss(sent *packet, results *findings, output *report.Report) {
+func (reporter *deliveryReporter) attributeLoss(sent *packet, results *findings, output *report.Report) {
+	c := reporter.checker
 	index, isKnown := c.findVM(sent.destination)
 	if !isKnown {
 		return

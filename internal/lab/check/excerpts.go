@@ -59,7 +59,7 @@ type selection struct {
 }
 
 // selectSubjects returns what the timelines of the examples in results show.
-func (c *checker) selectSubjects(results *findings) selection {
+func (reader *logReader) selectSubjects(results *findings) selection {
 	selected := selection{IsForExamples: true}
 	for _, subjects := range slices.Concat(slices.Collect(maps.Values(results.examples)), slices.Collect(maps.Values(results.slowest))) {
 		for _, subject := range subjects {
@@ -99,7 +99,8 @@ func (filter *recordFilter) isSelected(record *history.Record) bool {
 }
 
 // buildExcerpts returns the excerpts of the logs of this host's routers.
-func (c *checker) buildExcerpts(selected selection) ([]history.Log, error) {
+func (reader *logReader) buildExcerpts(selected selection) ([]history.Log, error) {
+	c := reader.checker
 	if len(selected.VMs)+len(selected.Switches) == 0 {
 		return nil, nil
 	}
@@ -136,7 +137,7 @@ func (t *table) getPeriodState(s *segment) periodState {
 // listPeriodChanges returns, by incarnation, the indexes of the records of r that change a periodState of a selected tenant segment.
 func (filter *recordFilter) listPeriodChanges(r *router) [][]int {
 	indexes, counts := make([][]int, len(r.incarnations)), make([]int, len(r.incarnations))
-	filter.replayTable(r, func(p *tableParser, record *history.Record) {
+	filter.reader.replayTable(r, func(p *tableParser, record *history.Record) {
 		counts[p.incarnation]++
 		if record.Kind != history.KindAddress || !filter.vnis[record.Key.VNI] {
 			if filter.isSelected(record) {
@@ -174,18 +175,18 @@ func (filter *recordFilter) filterLogs(r *router) (excerpts []history.Log, err e
 }
 
 // useExcerpts replaces the logs of the other hosts' routers. One without an excerpt becomes empty.
-func (c *checker) useExcerpts(excerpts []history.Log) {
-	for _, r := range c.routers {
+func (reader *logReader) useExcerpts(excerpts []history.Log) {
+	for _, r := range reader.checker.routers {
 		if r.requests == nil {
 			continue
 		}
-		r.loadTable = sync.OnceValue(func() *table { return c.parseTable(r) })
+		r.loadTable = sync.OnceValue(func() *table { return reader.parseTable(r) })
 		for _, process := range r.incarnations {
 			process.log = new(history.NewMemoryRecorder(process.log.Header).GetLog())
 		}
 	}
 	for index := range excerpts {
 		log := &excerpts[index]
-		c.routersByID[log.Node].incarnations[log.Incarnation].log = log
+		reader.checker.routersByID[log.Node].incarnations[log.Incarnation].log = log
 	}
 }

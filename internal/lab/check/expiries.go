@@ -14,14 +14,14 @@ func (c *routerCheck) checkExpiries() {
 	for _, process := range c.router.incarnations {
 		expired := map[fabric.RackID]bool{}
 		for _, record := range process.expiries {
-			if int(record.Rack) >= len(c.racks) || c.hasFinalCheckpoint(process) && record.Time > process.lastCheckpoint {
+			if int(record.Rack) >= len(c.racks) || c.reader.hasFinalCheckpoint(process) && record.Time > process.lastCheckpoint {
 				continue
 			}
 			if expired[record.Rack] = record.Flag != 0; record.Flag != 0 && record.Time >= c.run.LoadStart {
 				c.checkExpiry(&record)
 			}
 		}
-		if !c.hasFinalCheckpoint(process) {
+		if !c.reader.hasFinalCheckpoint(process) {
 			continue
 		}
 		for index := range c.racks {

@@ -31,10 +31,15 @@ type choice struct {
 	ingress fabric.RouterID
 }
 
+// pathFinder decides which paths a frame could have taken under the faults of a run.
+type pathFinder struct {
+	checker *checker
+}
+
 // listChoices returns where the packets of probes went during span. A packet stands for the time until the next.
-func (c *checker) listChoices(probes *flow, span interval) []choice {
+func (finder *pathFinder) listChoices(probes *flow, span interval) []choice {
 	choices := []choice{}
-	for _, sent := range c.packets[probes.firstIndex : probes.lastIndex+1] {
+	for _, sent := range finder.checker.packets[probes.firstIndex : probes.lastIndex+1] {
 		if last := len(choices) - 1; last < 0 || choices[last].ingress != sent.ingress {
 			if last >= 0 {
 				choices[last].end = sent.sentAt
@@ -70,17 +75,17 @@ func (g *gap) merge(other gap) {
 	}
 }
 
-func (c *checker) newBroadcastPath(sent *packet, destination fabric.RackID, host *hosting) path {
-	return c.postponeArrival(path{sent.source, destination, host.start, host.start, host.initialUntil, nil}, host.arrival)
+func (finder *pathFinder) newBroadcastPath(sent *packet, destination fabric.RackID, host *hosting) path {
+	return finder.postponeArrival(path{sent.source, destination, host.start, host.start, host.initialUntil, nil}, host.arrival)
 }
 
 // postponeArrival dates an unmanaged VM's arrival from when no ingress can miss its announcement any more.
 // move is nil for a location from before the load.
-func (c *checker) postponeArrival(route path, move *locationEpoch) path {
+func (finder *pathFinder) postponeArrival(route path, move *locationEpoch) path {
 	for move != nil && route.announcedAt != fabric.Never {
-		state := c.due.current.getNetwork(route.announcedAt)
-		if !slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
-			return state.isLinkWorking(ingress, flagUnsynchronized) && c.isAnnouncementMissed(state, move, ingress.owner, route.announcedAt.Add(moveDeadline))
+		state := finder.checker.due.current.getNetwork(route.announcedAt)
+		if !slices.ContainsFunc(finder.checker.racks[route.source].links, func(ingress *link) bool {
+			return state.isLinkWorking(ingress, flagUnsynchronized) && finder.isAnnouncementMissed(state, move, ingress.owner, route.announcedAt.Add(moveDeadline))
 		}) {
 			break
 		}
@@ -92,26 +97,26 @@ func (c *checker) postponeArrival(route path, move *locationEpoch) path {
 
 // hasSurvivingPath reports whether working links, and tunnels through at most one relay, join the two
 // racks at the end of span, and the switches that the source has used during span can know that.
-func (c *checker) hasSurvivingPath(networks timeline, route path, span interval) bool {
+func (finder *pathFinder) hasSurvivingPath(networks timeline, route path, span interval) bool {
 	at := span.end - 1
 	index := networks.findIndex(at)
-	state, ingresses := networks[index], c.racks[route.source].links
+	state, ingresses := networks[index], finder.checker.racks[route.source].links
 	isInitial := at < route.initialUntil
 	if !isInitial && at < route.announcedAt.Add(moveDeadline) {
 		return false
 	}
 	if slices.ContainsFunc(ingresses, func(ingress *link) bool {
-		return route.mayUseLink(ingress, span) && c.isDeadEnd(state, ingress, route.destination)
+		return route.mayUseLink(ingress, span) && finder.isDeadEnd(state, ingress, route.destination)
 	}) {
 		return false
 	}
-	return slices.ContainsFunc(c.racks[route.destination].links, func(egress *link) bool {
+	return slices.ContainsFunc(finder.checker.racks[route.destination].links, func(egress *link) bool {
 		isConnected := false
 		for _, ingress := range ingresses {
 			switch {
 			case !state.isLinkWorking(ingress, flagUnsynchronized):
 			case state.areJoined(ingress.owner, egress.owner) || isInitial && isLastKnownPath(networks[:index+1], ingress.owner, egress):
-				isConnected = isConnected || state.isLinkWorking(ingress, flagCatchingUp) && c.canForward(state, ingress.owner, egress.owner)
+				isConnected = isConnected || state.isLinkWorking(ingress, flagCatchingUp) && finder.canForward(state, ingress.owner, egress.owner)
 			case route.mayUseLink(ingress, span):
 				// The rack may choose any working link, and promise 5 outranks failover.
 				return false
@@ -122,11 +127,11 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, span interval)
 }
 
 // hasAnyPath is hasSurvivingPath at at without exemption 5: the source may use its best link, and any number of relays.
-func (c *checker) hasAnyPath(networks timeline, route path, at fabric.Instant) bool {
+func (finder *pathFinder) hasAnyPath(networks timeline, route path, at fabric.Instant) bool {
 	index := networks.findIndex(at)
 	state, isInitial := networks[index], at < route.initialUntil
-	return (isInitial || at >= route.arrivedAt.Add(moveDeadline)) && slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
-		return state.isLinkWorking(ingress, flagCatchingUp) && slices.ContainsFunc(c.racks[route.destination].links, func(egress *link) bool {
+	return (isInitial || at >= route.arrivedAt.Add(moveDeadline)) && slices.ContainsFunc(finder.checker.racks[route.source].links, func(ingress *link) bool {
+		return state.isLinkWorking(ingress, flagCatchingUp) && slices.ContainsFunc(finder.checker.racks[route.destination].links, func(egress *link) bool {
 			return state.isLinkWorking(egress, flagCatchingUp) &&
 				(state.areJoined(ingress.owner, egress.owner) || isInitial && isLastKnownPath(networks[:index+1], ingress.owner, egress)) &&
 				(state.canExchange(ingress.owner, egress.owner) || state.getTunnelComponents()[ingress.owner.index] == state.getTunnelComponents()[egress.owner.index])
@@ -136,15 +141,15 @@ func (c *checker) hasAnyPath(networks timeline, route path, at fabric.Instant) b
 
 // isUninformed reports whether the source may choose ingress although no reflector joins it to the destination.
 // With isInitial, the receiver has not moved, and a last known path is enough.
-func (c *checker) isUninformed(networks timeline, state *network, ingress *link, route path, isInitial bool) bool {
-	past, destination := networks[:networks.findIndex(state.start)+1], &c.racks[route.destination]
+func (finder *pathFinder) isUninformed(networks timeline, state *network, ingress *link, route path, isInitial bool) bool {
+	past, destination := networks[:networks.findIndex(state.start)+1], &finder.checker.racks[route.destination]
 	return state.isLinkWorking(ingress, flagUnsynchronized) && !state.isReachable(ingress.owner, destination) &&
 		(!isInitial || !slices.ContainsFunc(destination.links, func(egress *link) bool { return isLastKnownPath(past, ingress.owner, egress) }))
 }
 
 // canForward reports whether ingress has a tunnel to egress, or a caught-up switch has tunnels to both.
-func (c *checker) canForward(state *network, ingress, egress *router) bool {
-	return state.canExchange(ingress, egress) || slices.ContainsFunc(c.switches, func(relay *router) bool {
+func (finder *pathFinder) canForward(state *network, ingress, egress *router) bool {
+	return state.canExchange(ingress, egress) || slices.ContainsFunc(finder.checker.switches, func(relay *router) bool {
 		return !state.hasFlags(relay, flagCatchingUp) && state.canExchange(ingress, relay) && state.canExchange(relay, egress)
 	})
 }

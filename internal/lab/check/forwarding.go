@@ -32,29 +32,29 @@ type checkpoint struct {
 	nextHops history.Digest
 }
 
-func (c *checker) parseForwardingLog(r *router) *forwardingLog {
-	result := &forwardingLog{nextHops: make([][]nextHopChange, len(c.links))}
+func (reader *logReader) parseForwardingLog(r *router) *forwardingLog {
+	result := &forwardingLog{nextHops: make([][]nextHopChange, len(reader.checker.links))}
 	// Reading a fresh page before writing it costs two page faults and a TLB shootdown.
 	clear(result.nextHops)
 	for _, process := range r.incarnations {
 		digests := map[fabric.VNI]history.Digest{}
-		c.visitCheckedRecords(process, func(record *history.Record) {
+		reader.visitCheckedRecords(process, func(record *history.Record) {
 			switch record.Kind {
 			case history.KindAddress:
 				result.predateDrops(record)
 			case history.KindNextHop:
-				result.addNextHop(c.findLink(record.Rack, record.Node), record)
+				result.addNextHop(reader.checker.findLink(record.Rack, record.Node), record)
 			case history.KindSegmentDigest:
 				digests[record.Key.VNI] = record.Digest
 			case history.KindCheckpoint:
 				current := &checkpoint{at: record.Time, segments: digests, nextHops: record.Digest}
 				if digests = map[fabric.VNI]history.Digest{}; result.initial == nil {
 					result.initial = current
-				} else if c.hasFinalCheckpoint(process) {
+				} else if reader.hasFinalCheckpoint(process) {
 					result.final = current
 				}
 			case history.KindUnicast, history.KindDrop, history.KindLoop:
-				if c.isPacketRecordNeeded(r, record) {
+				if reader.isPacketRecordNeeded(r, record) {
 					result.packetRecords = append(result.packetRecords, *record)
 				}
 			}
@@ -86,10 +86,10 @@ func (f *forwardingLog) predateDrops(record *history.Record) {
 	}
 }
 
-func (c *checker) isPacketRecordNeeded(r *router, record *history.Record) bool {
+func (reader *logReader) isPacketRecordNeeded(r *router, record *history.Record) bool {
 	switch record.Kind {
 	case history.KindUnicast:
-		target := c.findLink(record.Rack, record.Node)
+		target := reader.checker.findLink(record.Rack, record.Node)
 		return target != nil && slices.ContainsFunc(target.failures, func(f *failure) bool { return f.getOverdueInterval().contains(record.Time) })
 	case history.KindDrop:
 		_, isIsolated := r.findIsolation(record.Time)

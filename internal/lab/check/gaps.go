@@ -40,7 +40,7 @@ func (w *worker) checkUnicastFlow(probes *flow) {
 		if span.start < span.end && current.rack != fabric.NoRack && current.rack != probes.first.source && !w.isRackMissing(current.rack) {
 			route := path{probes.first.source, current.rack, current.start, current.start, vm.getLocationEpochEnd(0), nil}
 			if position > 0 {
-				route = w.postponeArrival(route, &current)
+				route = w.paths.postponeArrival(route, &current)
 			}
 			w.checkGaps(probes, span, route, rule)
 		}
@@ -51,7 +51,7 @@ func (w *worker) checkBroadcastFlow(probes *flow, destination fabric.RackID, hos
 	span := interval{max(probes.start, host.start), min(probes.end, host.end)}
 	if span.start < span.end && destination != probes.first.source {
 		rule := gapRule{report.LateBroadcasts, broadcastDeadline, "broadcast_gap_ms", exemptBroadcastGap, w.broadcastGaps}
-		w.checkGaps(probes, span, w.newBroadcastPath(probes.first, destination, host), rule)
+		w.checkGaps(probes, span, w.paths.newBroadcastPath(probes.first, destination, host), rule)
 	}
 }
 
@@ -101,14 +101,14 @@ func (f *fault) getGapWindow() interval {
 // hasPathThroughout reports whether a gap is a sample: some path worked at every instant of it, and
 // had not only just returned.
 func (c *checker) hasPathThroughout(route path, span interval) bool {
-	return c.hasAnyPath(c.physical.failover, route, span.start) && c.physical.current.findFirst(span, func(_ *network, at fabric.Instant) bool {
-		return !c.hasAnyPath(c.physical.current, route, at)
+	return c.paths.hasAnyPath(c.physical.failover, route, span.start) && c.physical.current.findFirst(span, func(_ *network, at fabric.Instant) bool {
+		return !c.paths.hasAnyPath(c.physical.current, route, at)
 	}) == fabric.Never
 }
 
 // checkLongGap counts a gap above the deadline as a violation, as an exempted sample, or as neither.
 func (w *worker) checkLongGap(current gap, route path, rule gapRule) (isLate, isExempt bool) {
-	route.choices = w.listChoices(current.flow, current.interval)
+	route.choices = w.paths.listChoices(current.flow, current.interval)
 	spans := w.listAnswerableSpans(current, route.choices)
 	for _, span := range spans {
 		if at := w.findOverdueGap(w.due, span, route, rule, true); at < span.end {
@@ -125,7 +125,7 @@ func (w *worker) checkLongGap(current gap, route path, rule gapRule) (isLate, is
 		return w.findOverdueGap(networks, current.interval, route, rule, hasLAGLimits) != fabric.Never
 	})
 	if reason == exemptionLAGChoice && rule.selectTimeline(w.sampling).findFirst(interval{current.start.Add(rule.deadline), current.end},
-		func(state *network, _ fabric.Instant) bool { return w.needsSeveralRelays(state, route) }) != fabric.Never {
+		func(state *network, _ fabric.Instant) bool { return w.paths.needsSeveralRelays(state, route) }) != fabric.Never {
 		reason = exemptionMultipleRelays
 	}
 	w.addExemption(rule.violation, cmp.Or(reason, rule.exemption))
@@ -147,14 +147,14 @@ func (c *checker) findOverdueGap(networks *view, span interval, route path, rule
 	}
 	if !hasLAGLimits {
 		return lasting.findFirst(interval{getStart(route.arrivedAt).Add(rule.deadline), span.end}, func(_ *network, at fabric.Instant) bool {
-			return c.hasAnyPath(lasting, route, at)
+			return c.paths.hasAnyPath(lasting, route, at)
 		})
 	}
 	// The deadline starts again when a dead end disappears, as it does when a path returns.
 	start, at := getStart(route.announcedAt), fabric.Never
-	for _, deadEnd := range append(c.listDeadEnds(networks.current, route), interval{span.end, span.end}) {
+	for _, deadEnd := range append(c.paths.listDeadEnds(networks.current, route), interval{span.end, span.end}) {
 		at = min(at, lasting.findFirst(interval{addSaturating(start, rule.deadline), deadEnd.start}, func(_ *network, at fabric.Instant) bool {
-			return c.hasSurvivingPath(lasting, route, interval{at.Add(-rule.deadline), at + 1})
+			return c.paths.hasSurvivingPath(lasting, route, interval{at.Add(-rule.deadline), at + 1})
 		}))
 		start = max(start, deadEnd.end)
 	}

@@ -57,6 +57,6 @@ func (c *routerCheck) followRestart(current entry, known *knowledge) bool {
 	}
 	match := c.vm.findNextLocationEpoch(known.processLocationEpoch, current.rack, current.start)
 	known.processLocationEpoch = max(known.processLocationEpoch, match)
-	known.isExempt = match >= 0 && match < known.locationEpoch && known.processIncarnation > known.locationEpochIncarnation && !c.canLearnLocationEpoch(known.locationEpoch, current.start)
+	known.isExempt = match >= 0 && match < known.locationEpoch && known.processIncarnation > known.locationEpochIncarnation && !c.copies.canLearnLocationEpoch(known.locationEpoch, current.start)
 	return known.isExempt
 }

@@ -10,15 +10,16 @@ import (
 // This file decides exemption 5: what the hash of a LAG, and the limit of one redirection, can prevent.
 
 // isAnnouncementMissed reports whether an unmanaged move may be known only beyond a partition from target at at.
-func (c *checker) isAnnouncementMissed(state *network, move *locationEpoch, target *router, at fabric.Instant) bool {
-	return !c.oracle.VMs[c.oracle.Events[move.event].VM].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack], target) &&
-		!c.hasJoinedConfirmation(state, move, target, at)
+func (finder *pathFinder) isAnnouncementMissed(state *network, move *locationEpoch, target *router, at fabric.Instant) bool {
+	c := finder.checker
+	return !c.oracle.VMs[c.oracle.Events[move.event].VM].IsManaged && finder.mayMissAnnouncement(state, &c.racks[move.rack], target) &&
+		!finder.hasJoinedConfirmation(state, move, target, at)
 }
 
 // mayMissAnnouncement reports whether the LAG may hash an unmanaged VM's announcement to a switch that
 // has neither a control path to target nor a tunnel to a sibling with one. The LAG can
 // avoid a switch without reflectors, unless failover makes it prefer that one to each such sibling.
-func (c *checker) mayMissAnnouncement(state *network, origin *rack, target *router) bool {
+func (finder *pathFinder) mayMissAnnouncement(state *network, origin *rack, target *router) bool {
 	return slices.ContainsFunc(origin.links, func(chosen *link) bool {
 		// Loss on the chosen link does not oblige the rack to leave it: BFD may stay up.
 		state := state.removeLoss(chosen)
@@ -26,7 +27,7 @@ func (c *checker) mayMissAnnouncement(state *network, origin *rack, target *rout
 			!slices.ContainsFunc(origin.links, func(sibling *link) bool {
 				return state.isLinkWorking(sibling, flagCatchingUp) && state.areJoined(sibling.owner, target) &&
 					(state.canExchange(chosen.owner, sibling.owner) || state.areJoined(chosen.owner, sibling.owner) ||
-						!state.mayHaveSession(chosen.owner) && !c.mayPreferLink(state, chosen, sibling))
+						!state.mayHaveSession(chosen.owner) && !finder.mayPreferLink(state, chosen, sibling))
 			})
 	})
 }
@@ -34,9 +35,9 @@ func (c *checker) mayMissAnnouncement(state *network, origin *rack, target *rout
 // hasJoinedConfirmation reports whether a switch of the move's rack that is joined to target
 // had confirmed the move half a deadline before at, and has not restarted since. Promise 5 forbids
 // advertising what it confirmed while cut off.
-func (c *checker) hasJoinedConfirmation(state *network, move *locationEpoch, target *router, at fabric.Instant) bool {
-	window, index := interval{move.start, at.Add(-moveDeadline / 2)}, int32(c.oracle.Events[move.event].VM)
-	return slices.ContainsFunc(c.racks[move.rack].links, func(l *link) bool {
+func (finder *pathFinder) hasJoinedConfirmation(state *network, move *locationEpoch, target *router, at fabric.Instant) bool {
+	window, index := interval{move.start, at.Add(-moveDeadline / 2)}, int32(finder.checker.oracle.Events[move.event].VM)
+	return slices.ContainsFunc(finder.checker.racks[move.rack].links, func(l *link) bool {
 		isConfirmation := func(record routeRecord) bool {
 			if record.Kind != history.KindConfirmation || record.vm != index || record.Rack != move.rack || !window.contains(record.Time) {
 				return false
@@ -52,15 +53,15 @@ func (c *checker) hasJoinedConfirmation(state *network, move *locationEpoch, tar
 }
 
 // listDeadEnds returns, in order of start, the intervals in which the source used a dead end or an uninformed switch.
-func (c *checker) listDeadEnds(networks timeline, route path) (deadEnds []interval) {
+func (finder *pathFinder) listDeadEnds(networks timeline, route path) (deadEnds []interval) {
 	for _, current := range route.choices {
-		ingress := c.findLink(route.source, current.ingress)
+		ingress := finder.checker.findLink(route.source, current.ingress)
 		if ingress == nil {
 			continue
 		}
 		for _, span := range networks.listIntervals(func(state *network) bool {
-			return state.overlaps(current.interval) && (c.isDeadEnd(state, ingress, route.destination) ||
-				c.isUninformed(networks, state, ingress, route, max(state.start, current.start) < route.initialUntil))
+			return state.overlaps(current.interval) && (finder.isDeadEnd(state, ingress, route.destination) ||
+				finder.isUninformed(networks, state, ingress, route, max(state.start, current.start) < route.initialUntil))
 		}) {
 			deadEnds = append(deadEnds, interval{max(span.start, current.start), min(span.end, current.end)})
 		}
@@ -71,28 +72,28 @@ func (c *checker) listDeadEnds(networks timeline, route path) (deadEnds []interv
 // isDeadEnd reports whether the rack may choose ingress although it leads to no working link of
 // destination, directly or through one other switch. A LAG knows no destinations: it can only avoid a
 // switch that is clearly worse connected than another of its switches.
-func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.RackID) bool {
+func (finder *pathFinder) isDeadEnd(state *network, ingress *link, destination fabric.RackID) bool {
 	// Loss on a link that leads nowhere does not oblige the rack to leave it: BFD may stay up.
 	state = state.removeLoss(ingress)
-	if !state.isLinkWorking(ingress, flagUnsynchronized) || slices.ContainsFunc(c.racks[destination].links, func(egress *link) bool {
-		return state.isLinkWorking(egress, flagUnsynchronized) && c.canForward(state, ingress.owner, egress.owner)
+	if !state.isLinkWorking(ingress, flagUnsynchronized) || slices.ContainsFunc(finder.checker.racks[destination].links, func(egress *link) bool {
+		return state.isLinkWorking(egress, flagUnsynchronized) && finder.canForward(state, ingress.owner, egress.owner)
 	}) {
 		return false
 	}
-	return !slices.ContainsFunc(c.racks[ingress.rack].links, func(other *link) bool { return c.mustPreferLink(state, other, ingress) })
+	return !slices.ContainsFunc(finder.checker.racks[ingress.rack].links, func(other *link) bool { return finder.mustPreferLink(state, other, ingress) })
 }
 
 // mustPreferLink reports whether preferred works, and its switch is clearly better connected than avoided's.
-func (c *checker) mustPreferLink(state *network, preferred, avoided *link) bool {
-	higher, _ := c.measureReach(state, preferred.owner)
-	_, lower := c.measureReach(state, avoided.owner)
+func (finder *pathFinder) mustPreferLink(state *network, preferred, avoided *link) bool {
+	higher, _ := finder.measureReach(state, preferred.owner)
+	_, lower := finder.measureReach(state, avoided.owner)
 	return state.isLinkWorking(preferred, flagCatchingUp) && isClearlyHigher(higher, lower)
 }
 
 // mayPreferLink is mustPreferLink if every switch that need not answer favors preferred.
-func (c *checker) mayPreferLink(state *network, preferred, avoided *link) bool {
-	_, higher := c.measureReach(state, preferred.owner)
-	lower, _ := c.measureReach(state, avoided.owner)
+func (finder *pathFinder) mayPreferLink(state *network, preferred, avoided *link) bool {
+	_, higher := finder.measureReach(state, preferred.owner)
+	lower, _ := finder.measureReach(state, avoided.owner)
 	return isClearlyHigher(higher, lower)
 }
 
@@ -101,14 +102,14 @@ func isClearlyHigher(higher, lower float64) bool {
 }
 
 // needsSeveralRelays reports whether tunnels join the two racks, but only through more than one relay.
-func (c *checker) needsSeveralRelays(state *network, route path) bool {
+func (finder *pathFinder) needsSeveralRelays(state *network, route path) bool {
 	isJoined := false
-	for _, ingress := range c.racks[route.source].links {
-		for _, egress := range c.racks[route.destination].links {
+	for _, ingress := range finder.checker.racks[route.source].links {
+		for _, egress := range finder.checker.racks[route.destination].links {
 			if !state.isLinkWorking(ingress, flagCatchingUp) || !state.isLinkWorking(egress, flagCatchingUp) {
 				continue
 			}
-			if c.canForward(state, ingress.owner, egress.owner) {
+			if finder.canForward(state, ingress.owner, egress.owner) {
 				return false
 			}
 			components := state.getTunnelComponents()
@@ -120,9 +121,9 @@ func (c *checker) needsSeveralRelays(state *network, route path) bool {
 
 // measureReach bounds the share of the other switches with a rack that answer r. One without a table
 // may know no tunnel endpoint yet, and a heavily impaired one may answer too late.
-func (c *checker) measureReach(state *network, r *router) (minimum, maximum float64) {
+func (finder *pathFinder) measureReach(state *network, r *router) (minimum, maximum float64) {
 	endpointCount := 0.0
-	for _, other := range c.switches {
+	for _, other := range finder.checker.switches {
 		if other == r || len(other.links) == 0 {
 			continue
 		}

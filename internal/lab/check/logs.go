@@ -45,8 +45,14 @@ func (process *incarnation) getServingStart() fabric.Instant {
 	return process.servingStarts[0]
 }
 
+// logReader reads the logs of the routers into the checker's indexes.
+type logReader struct {
+	checker *checker
+}
+
 // assignLogs verifies that no log is missing, and orders each router's incarnations.
-func (c *checker) assignLogs(logs []history.Log) error {
+func (reader *logReader) assignLogs(logs []history.Log) error {
+	c := reader.checker
 	for index := range logs {
 		log := &logs[index]
 		process := &incarnation{interval: interval{log.StartedAt, fabric.Never}, log: log}
@@ -76,9 +82,10 @@ func (c *checker) assignLogs(logs []history.Log) error {
 }
 
 // scanLogs is the first pass. It validates every log and collects all but table changes and receipts.
-func (c *checker) scanLogs() error {
+func (reader *logReader) scanLogs() error {
+	c := reader.checker
 	failures := make([]error, len(c.processes))
-	c.runParallel(len(c.processes), func(_ *worker, index int) { failures[index] = c.scanLog(c.processes[index]) })
+	c.runParallel(len(c.processes), func(_ *worker, index int) { failures[index] = reader.scanLog(c.processes[index]) })
 	if err := errors.Join(failures...); err != nil {
 		return err
 	}
@@ -87,18 +94,18 @@ func (c *checker) scanLogs() error {
 		if first := current.incarnations[0]; !current.isMissing && (first.checkpointCount == 0 || first.firstCheckpoint > c.run.LoadStart) {
 			return fmt.Errorf("history log %s has no checkpoint before the load", first.log.Name)
 		}
-		if err := c.matchKills(current); err != nil {
+		if err := reader.matchKills(current); err != nil {
 			return err
 		}
 		for _, process := range current.incarnations {
 			c.end = max(c.end, process.lastCheckpoint)
-			c.indexRoutes(current, process)
+			reader.indexRoutes(current, process)
 		}
 	}
 	return nil
 }
 
-func (c *checker) scanLog(process *incarnation) error {
+func (reader *logReader) scanLog(process *incarnation) error {
 	isServing := false
 	defer func() { process.routes = slices.Clone(process.routes) }()
 	return process.log.Visit(func(record *history.Record) {
@@ -117,7 +124,7 @@ func (c *checker) scanLog(process *incarnation) error {
 		case history.KindExpiry:
 			process.expiries = append(process.expiries, *record)
 		case history.KindConfirmation, history.KindAdvertisement, history.KindAcknowledgement:
-			if index, isKnown := c.findVM(record.Key); isKnown {
+			if index, isKnown := reader.checker.findVM(record.Key); isKnown {
 				process.routes = append(process.routes, routeRecord{record.Time, index, record.RouteID, record.Rack, record.Kind, record.Flag})
 			}
 		case history.KindSent:
@@ -127,13 +134,13 @@ func (c *checker) scanLog(process *incarnation) error {
 }
 
 // hasFinalCheckpoint reports whether the last checkpoint of process is the final one of its router.
-func (c *checker) hasFinalCheckpoint(process *incarnation) bool {
-	return process.end == fabric.Never && process.checkpointCount > 0 && process.lastCheckpoint >= c.run.SettledAt
+func (reader *logReader) hasFinalCheckpoint(process *incarnation) bool {
+	return process.end == fabric.Never && process.checkpointCount > 0 && process.lastCheckpoint >= reader.checker.run.SettledAt
 }
 
 // visitCheckedRecords calls visit for each record of process up to the final checkpoint, and for each later loop.
-func (c *checker) visitCheckedRecords(process *incarnation, visit func(record *history.Record)) {
-	hasFinal, remainingCount := c.hasFinalCheckpoint(process), process.checkpointCount
+func (reader *logReader) visitCheckedRecords(process *incarnation, visit func(record *history.Record)) {
+	hasFinal, remainingCount := reader.hasFinalCheckpoint(process), process.checkpointCount
 	_ = process.log.Visit(func(record *history.Record) { // scanLogs has validated the log.
 		if !hasFinal || remainingCount > 0 || record.Kind == history.KindLoop {
 			visit(record)
@@ -145,10 +152,10 @@ func (c *checker) visitCheckedRecords(process *incarnation, visit func(record *h
 }
 
 // matchKills bounds each incarnation of r by the kill faults.
-func (c *checker) matchKills(r *router) error {
+func (reader *logReader) matchKills(r *router) error {
 	for index, process := range r.incarnations {
 		restartedAt := fabric.Instant(0)
-		for _, current := range c.faults {
+		for _, current := range reader.checker.faults {
 			if current.Action != history.ActionKill || !current.isTarget[r.index] {
 				continue
 			}
@@ -167,7 +174,8 @@ func (c *checker) matchKills(r *router) error {
 }
 
 // indexRoutes files the advertisements and acknowledgements of one process of r by VM.
-func (c *checker) indexRoutes(r *router, process *incarnation) {
+func (reader *logReader) indexRoutes(r *router, process *incarnation) {
+	c := reader.checker
 	for position := range process.routes {
 		record := &process.routes[position]
 		if record.Kind == history.KindConfirmation || record.Rack == fabric.NoRack {

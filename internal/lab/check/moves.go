@@ -109,7 +109,7 @@ func (c *routerCheck) recordMove(index int, convergedAt, lateAt fabric.Instant, 
 // findMoveExemption returns why the switch need not know the given location epoch at at, or "".
 func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Instant, hasLAGLimits bool) string {
 	isUnreachable := func(current *locationEpoch) bool {
-		return !state.isReachable(c.router, &c.racks[current.rack]) || hasLAGLimits && c.isAnnouncementMissed(state, current, c.router, at)
+		return !state.isReachable(c.router, &c.racks[current.rack]) || hasLAGLimits && c.paths.isAnnouncementMissed(state, current, c.router, at)
 	}
 	move := &c.vm.locationEpochs[index]
 	if isUnreachable(move) {
@@ -152,7 +152,7 @@ func (c *routerCheck) findFirstDue(networks *view, overdue interval, index int, 
 			return at
 		}
 		missedAt := networks.current.findFirst(interval{max(move.start, at.Add(-moveDeadline)), at}, func(state *network, _ fabric.Instant) bool {
-			return c.isAnnouncementMissed(state, move, c.router, at)
+			return c.paths.isAnnouncementMissed(state, move, c.router, at)
 		})
 		if missedAt == fabric.Never {
 			return at

@@ -8,7 +8,8 @@ import (
 )
 
 // reportPreparedMoves counts the unicast packets that a prepared move could have lost, and those that were lost.
-func (c *checker) reportPreparedMoves(output *report.Report) {
+func (reporter *deliveryReporter) reportPreparedMoves(output *report.Report) {
+	c := reporter.checker
 	var counts report.PreparedMoves
 	for _, event := range c.oracle.Events {
 		if event.IsPrepared {
@@ -21,8 +22,8 @@ func (c *checker) reportPreparedMoves(output *report.Report) {
 	for index := range c.packets {
 		sent := &c.packets[index]
 		flight := interval{sent.sentAt, sent.sentAt.Add(flightGracePeriod + c.oracle.getLongestRTT())}
-		racks := c.listPreparedRacks(sent, flight)
-		if racks == nil || !c.isSourceSettled(sent) || slices.ContainsFunc(racks, c.isRackMissing) {
+		racks := reporter.listPreparedRacks(sent, flight)
+		if racks == nil || !reporter.isSourceSettled(sent) || slices.ContainsFunc(racks, c.isRackMissing) {
 			continue
 		}
 		switch counts.Packets++; {
@@ -41,7 +42,8 @@ func (c *checker) reportPreparedMoves(output *report.Report) {
 
 // listPreparedRacks returns the racks of sent and of its destination, if that has prepared moves and no other event
 // from moveDeadline before the flight until its end.
-func (c *checker) listPreparedRacks(sent *packet, flight interval) []fabric.RackID {
+func (reporter *deliveryReporter) listPreparedRacks(sent *packet, flight interval) []fabric.RackID {
+	c := reporter.checker
 	index, isKnown := c.findVM(sent.destination)
 	if !isKnown {
 		return nil
@@ -59,7 +61,8 @@ func (c *checker) listPreparedRacks(sent *packet, flight interval) []fabric.Rack
 }
 
 // isSourceSettled is false while the sender's own unprepared arrival may keep its switches joining the tenant segment.
-func (c *checker) isSourceSettled(sent *packet) bool {
+func (reporter *deliveryReporter) isSourceSettled(sent *packet) bool {
+	c := reporter.checker
 	hostings := c.racks[sent.source].findHostings(c.segmentsByVNI[sent.destination.VNI])
 	if sent.isRouted {
 		hostings = nil

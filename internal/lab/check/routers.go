@@ -17,22 +17,22 @@ type routerCheck struct {
 	vmIndex int32
 	vm      *vm
 	entries []entry
-	// sourceStates caches classifySource.
-	sourceStates map[recoverySource]sourceState
 	// needsBriefChainExemption concerns the entry being checked.
 	needsBriefChainExemption bool
+	copies                   copySearch
 }
 
 func (w *worker) checkRouter(r *router) {
 	if r.isMissing || r.requests != nil {
 		return
 	}
-	c := &routerCheck{worker: w, router: r, forwarding: w.parseForwardingLog(r), sourceStates: map[recoverySource]sourceState{}}
+	c := &routerCheck{worker: w, router: r, forwarding: w.reader.parseForwardingLog(r)}
+	c.copies = copySearch{check: c, sourceStates: map[recoverySource]sourceState{}}
 	if r.isReflector || w.keepsSwitchTables.Load() {
 		// The checks of other routers need these tables too.
 		c.table = r.loadTable()
 	} else {
-		c.table = w.parseTable(r)
+		c.table = w.reader.parseTable(r)
 	}
 	isHosted := make([]bool, len(w.segments))
 	for _, l := range r.links {

@@ -128,7 +128,7 @@ func exchangeSummaries(own []history.Log, peers *exchange.Exchange) ([]history.L
 // checkLocalRouters first runs without the other hosts' tables, to learn for which VMs the rules ask them. If there is any,
 // it runs again with those. The rules of one VM do not depend on another, so the second run asks for no further one.
 func (c *sharedChecker) checkLocalRouters() error {
-	c.useExcerpts(nil)
+	c.reader.useExcerpts(nil)
 	c.checkRouters()
 	requested := c.requests.listVMs()
 	if err := c.peers.Publish(topicRequests, requested); err != nil {
@@ -157,7 +157,7 @@ func (c *sharedChecker) checkLocalRouters() error {
 }
 
 func (c *sharedChecker) publishExcerpts(topic string, selected selection) error {
-	excerpts, err := c.buildExcerpts(selected)
+	excerpts, err := c.reader.buildExcerpts(selected)
 	if err != nil {
 		return err
 	}
@@ -170,7 +170,7 @@ func (c *sharedChecker) fetchExcerpts(topic string) error {
 		excerpts = append(excerpts, logs...)
 		return nil
 	})
-	c.useExcerpts(excerpts)
+	c.reader.useExcerpts(excerpts)
 	return err
 }
 
@@ -188,14 +188,14 @@ func (c *sharedChecker) serveFirstHost(results *findings) error {
 
 func (c *sharedChecker) mergeReport(results *findings) (*report.Report, error) {
 	err := exchange.Gather(c.peers, topicFindings, func(_ int, encoded encodedFindings) error {
-		results.merge(c.decodeFindings(&encoded))
+		results.merge(c.reader.decodeFindings(&encoded))
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	output := c.buildReport(results)
-	if err := c.peers.Publish(topicSubjects, c.selectSubjects(results)); err != nil {
+	if err := c.peers.Publish(topicSubjects, c.reader.selectSubjects(results)); err != nil {
 		return nil, err
 	}
 	if err := c.fetchExcerpts(topicSubjectExcerpts); err != nil {

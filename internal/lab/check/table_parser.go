@@ -25,10 +25,13 @@ type tableParser struct {
 	segment *segment
 }
 
-func (c *checker) parseTable(r *router) *table { return c.replayTable(r, (*tableParser).parseRecord) }
+func (reader *logReader) parseTable(r *router) *table {
+	return reader.replayTable(r, (*tableParser).parseRecord)
+}
 
 // replayTable returns the table that results from calling parse for each checked record of r.
-func (c *checker) replayTable(r *router, parse func(*tableParser, *history.Record)) *table {
+func (reader *logReader) replayTable(r *router, parse func(*tableParser, *history.Record)) *table {
+	c := reader.checker
 	result := &table{imports: map[int][]*importPeriod{}, end: c.end, disks: make([]diskContent, len(r.incarnations))}
 	for index, process := range r.incarnations {
 		parser := tableParser{
@@ -38,11 +41,11 @@ func (c *checker) replayTable(r *router, parse func(*tableParser, *history.Recor
 		if index > 0 && c.importsAll(r) {
 			parser.importAllSegments(process.getServingStart())
 		}
-		c.visitCheckedRecords(process, func(record *history.Record) { parse(&parser, record) })
+		reader.visitCheckedRecords(process, func(record *history.Record) { parse(&parser, record) })
 		result.isInEffect = parser.getEffectiveTime(0) == 0
 		if process.end != fabric.Never {
 			parser.closePeriods()
-		} else if c.hasFinalCheckpoint(process) {
+		} else if reader.hasFinalCheckpoint(process) {
 			result.end = process.lastCheckpoint
 		}
 	}

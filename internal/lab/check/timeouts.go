@@ -121,7 +121,7 @@ func (c *routerCheck) hasUnappliedWithdrawal(id fabric.RackID, span interval) bo
 // It stands for processLocationEpoch while nothing newer is reachable, and otherwise for a later location epoch in that rack.
 func (c *routerCheck) mayExemptLocationTimeOut(at fabric.Instant, known *knowledge) bool {
 	later := c.vm.findNextLocationEpoch(known.locationEpoch, c.vm.locationEpochs[known.processLocationEpoch].rack, at)
-	return later >= 0 && c.mayHaveTimedOut(at, later) || c.mayHaveTimedOut(at, known.processLocationEpoch) && !c.canLearnLocationEpoch(known.locationEpoch, at)
+	return later >= 0 && c.mayHaveTimedOut(at, later) || c.mayHaveTimedOut(at, known.processLocationEpoch) && !c.copies.canLearnLocationEpoch(known.locationEpoch, at)
 }
 
 // wasWithdrawnDuringLocationEpoch reports whether a switch timed the address out during the given location epoch, after the

@@ -85,7 +85,8 @@ func encodeFindings(source *findings) encodedFindings {
 }
 
 // decodeFindings lists the fields of outcome without names, so that a new one does not compile until it is transferred.
-func (c *checker) decodeFindings(source *encodedFindings) *findings {
+func (reader *logReader) decodeFindings(source *encodedFindings) *findings {
+	c := reader.checker
 	decodeFinding := func(f encodedFinding) finding {
 		links := convertSlice(f.Links, func(index int) *link { return c.links[index] })
 		return finding{at: f.At, rank: f.Rank, summary: f.Summary, router: c.decodeRouter(f.Router), vm: f.VM, links: links}

@@ -70,7 +70,8 @@ func (s *Server) getRecentStart() uint64 {
 
 // getOldestCursor returns the lowest index from which the peer may be sent changes. A reflector is owed every change, and
 // each is looked up in a replay, so one of more than LogSize would stall the loop past a detection time.
-func (p *Peer) getOldestCursor() uint64 {
+func (stream *stream) getOldestCursor() uint64 {
+	p := stream.peer
 	if p.isReflector {
 		return p.server.getRecentStart()
 	}
@@ -78,9 +79,9 @@ func (p *Peer) getOldestCursor() uint64 {
 }
 
 // admitReplay reports whether a new session may continue from index.
-func (p *Peer) admitReplay(now fabric.Instant, index uint64) bool {
-	s := p.server
-	if index < p.getOldestCursor() || index > s.log.count {
+func (stream *stream) admitReplay(now fabric.Instant, index uint64) bool {
+	s := stream.peer.server
+	if index < stream.getOldestCursor() || index > s.log.count {
 		return false
 	}
 	if index >= s.getRecentStart() {

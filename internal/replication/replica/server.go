@@ -83,9 +83,7 @@ type Server struct {
 	unproven          unprovenRecords
 	racks             rackAnswers
 	quarantine        quarantine
-	// denied holds the unverified records that their racks have denied, until releaseDenials.
-	denied  map[unverifiedKey]*suspicion
-	restore restoreState
+	restore           restoreState
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
 	// pullCount is the number of pulls from working sessions, as of the last requests.
@@ -119,8 +117,9 @@ func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server
 	config.Observer = cmp.Or[node.Observer](config.Observer, node.NopObserver{})
 	s := &Server{
 		Tracker: recovery.NewTracker(config.RouterID, now, config.SkipTimeout), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
-		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now},
+		unlogged: unloggedChanges{count: 1},
 	}
+	s.retention, s.unverifiedRecords = retention{server: s, startedAt: now}, unverifiedRecords{server: s}
 	s.Tracker.DeferSwitches(now.Add(config.Parameters.SessionDelay))
 	return s
 }
@@ -209,13 +208,13 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	}
 	s.sendRequests(now)
 	s.sendVacatedRacks(now)
-	s.advanceVerification(now)
-	hasWork = s.reviewUnverifiedRecords(now)
+	s.retention.advanceVerification(now)
+	hasWork = s.unverifiedRecords.reviewUnverifiedRecords(now)
 	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue
 	s.updateReadiness()
 	hasWork = s.advanceScope(now) || s.isReadinessDue || hasWork
-	s.advanceWatermark(now)
-	return s.collectTombstones(now) || hasWork
+	s.retention.advanceWatermark(now)
+	return s.retention.collectTombstones(now) || hasWork
 }
 
 // updateReadiness tells a few switches per call that the table is complete, because each is offered all its tenant segments first.
@@ -258,8 +257,8 @@ func (s *Server) sendRequests(now fabric.Instant) {
 	s.pullCount = 0
 	for _, p := range s.peers {
 		if p.hasRequests() && (!p.isReflector || !s.hasRequests) {
-			if p.stateWatermark(); p.isReflector {
-				p.sendReceipts()
+			if p.stream.stateWatermark(); p.isReflector {
+				p.relays.sendReceipts()
 			}
 			credit -= min(share, p.sendRequests(min(credit, share-p.outstandingCost)))
 		}

@@ -133,10 +133,10 @@ func (s *Server) isOverloaded(now fabric.Instant) bool {
 
 // offerQuietSegments offers the tenant segments whose own burst has ended while that of another goes on. In a
 // burst of the whole fabric they wait, because nearly each would be offered again.
-func (p *Peer) offerQuietSegments() {
-	u, offeredCount := &p.server.unlogged, p.stream.offeredCount
+func (stream *stream) offerQuietSegments() {
+	u, offeredCount := &stream.peer.server.unlogged, stream.offeredCount
 	if offeredCount != 0 && offeredCount < u.quietCount && u.overloadedAt < u.startedAt && u.routedAt >= u.startedAt {
-		p.sendOffers(u.quietCount)
+		stream.sendOffers(u.quietCount)
 	}
 }
 

@@ -39,8 +39,8 @@ func (s *Server) addFilteredKey(filter *keyFilter, key keyHash) {
 }
 
 // deleteFilter makes the switch get every change of vni.
-func (p *Peer) deleteFilter(vni fabric.VNI) {
-	filter, counts := p.filters.Get(vni), p.server.filteredKeys
+func (partial *partialSession) deleteFilter(vni fabric.VNI) {
+	filter, counts := partial.filters.Get(vni), partial.peer.server.filteredKeys
 	if filter == nil {
 		return
 	}
@@ -50,31 +50,31 @@ func (p *Peer) deleteFilter(vni fabric.VNI) {
 			delete(counts, key)
 		}
 	}
-	p.filters.Delete(vni)
+	partial.filters.Delete(vni)
 }
 
 // deleteFilters precedes the end of the session.
-func (p *Peer) deleteFilters() {
-	for _, vni := range p.filters.ListKeys() {
-		p.deleteFilter(vni)
+func (partial *partialSession) deleteFilters() {
+	for _, vni := range partial.filters.ListKeys() {
+		partial.deleteFilter(vni)
 	}
 }
 
 // resetFilter starts an empty filter of vni if the switch imports on demand. An answer for every key must follow.
-func (p *Peer) resetFilter(vni fabric.VNI) {
-	if !p.policy.IsOnDemand {
+func (partial *partialSession) resetFilter(vni fabric.VNI) {
+	if !partial.policy.IsOnDemand {
 		return
 	}
-	p.deleteFilter(vni)
-	p.filters.Set(vni, &keyFilter{keyCounts{}})
-	if p.server.filteredKeys == nil {
-		p.server.filteredKeys = keyCounts{}
+	partial.deleteFilter(vni)
+	partial.filters.Set(vni, &keyFilter{keyCounts{}})
+	if partial.peer.server.filteredKeys == nil {
+		partial.peer.server.filteredKeys = keyCounts{}
 	}
 }
 
 // addToFilter follows a request for keys, or its answer found. It deletes an oversized filter.
-func (p *Peer) addToFilter(keys *wire.Keys, found *foundRecords) {
-	s, vni, filter := p.server, keys.VNI, p.filters.Get(keys.VNI)
+func (partial *partialSession) addToFilter(keys *wire.Keys, found *foundRecords) {
+	s, vni, filter := partial.peer.server, keys.VNI, partial.filters.Get(keys.VNI)
 	if filter == nil {
 		return
 	}
@@ -87,21 +87,21 @@ func (p *Peer) addToFilter(keys *wire.Keys, found *foundRecords) {
 	for _, records := range [...][]fabric.Address{found.addresses, found.owners} {
 		for index := range records {
 			s.addFilteredKey(filter, hashMACKey(vni, records[index].MAC))
-			if p.Racks.Contains(records[index].Rack) {
+			if partial.peer.Racks.Contains(records[index].Rack) {
 				s.addFilteredKey(filter, hashIPKey(vni, records[index].IP))
 			}
 		}
 	}
 	if len(filter.keys) > maxFilterSize {
-		p.deleteFilter(vni)
+		partial.deleteFilter(vni)
 	}
 }
 
 // isFilteredOut reports whether the switch, which subscribes to the tenant segment of entry, does not need it.
-func (p *Peer) isFilteredOut(entry *change) bool {
-	if p.filters.Count() == 0 || entry.binding != nil || entry.mayAddRack {
+func (partial *partialSession) isFilteredOut(entry *change) bool {
+	if partial.filters.Count() == 0 || entry.binding != nil || entry.mayAddRack {
 		return false
 	}
-	filter := p.filters.Get(entry.address.VNI)
-	return filter != nil && !p.Racks.Contains(entry.address.Rack) && (!entry.isInSomeFilter || !filter.keys.contains(&entry.address))
+	filter := partial.filters.Get(entry.address.VNI)
+	return filter != nil && !partial.peer.Racks.Contains(entry.address.Rack) && (!entry.isInSomeFilter || !filter.keys.contains(&entry.address))
 }

@@ -26,6 +26,7 @@ const (
 
 // partialSession is the part of a switch's session that serves its partial tables.
 type partialSession struct {
+	peer   *Peer
 	policy wire.LookupPolicy
 	// selections qualifies the outstanding requests, and has selectedCount keys.
 	selections    map[fabric.VNI]*wire.Selection
@@ -51,113 +52,113 @@ func (v *vacancies) add(vni fabric.VNI) {
 }
 
 // handleLookupMessage reports whether message is about partial tables.
-func (p *Peer) handleLookupMessage(message wire.Message) (isHandled bool, err error) {
+func (partial *partialSession) handleLookupMessage(message wire.Message) (isHandled bool, err error) {
 	switch message := message.(type) {
 	case *wire.LookupPolicy:
-		p.policy = *message
+		partial.policy = *message
 	case *wire.Selection:
-		return true, p.addSelection(message)
+		return true, partial.addSelection(message)
 	case *wire.Lookup:
-		if !p.isIntroduced {
+		if !partial.peer.isIntroduced {
 			return true, ErrNotIntroduced
 		}
-		p.answerLookup(&message.Keys)
+		partial.answerLookup(&message.Keys)
 	default:
 		return false, nil
 	}
 	return true, nil
 }
 
-func (p *Peer) addSelection(part *wire.Selection) error {
-	if p.selections == nil {
-		p.selections = map[fabric.VNI]*wire.Selection{}
+func (partial *partialSession) addSelection(part *wire.Selection) error {
+	if partial.selections == nil {
+		partial.selections = map[fabric.VNI]*wire.Selection{}
 	}
-	selection := p.selections[part.VNI]
+	selection := partial.selections[part.VNI]
 	if selection == nil {
 		selection = &wire.Selection{Keys: wire.Keys{VNI: part.VNI}}
-		p.selections[part.VNI] = selection
+		partial.selections[part.VNI] = selection
 		// The selection lists the keys of the earlier lookups, and the filter collects those of the later ones.
-		p.resetFilter(part.VNI)
+		partial.resetFilter(part.VNI)
 	}
-	p.addToFilter(&part.Keys, &foundRecords{})
+	partial.addToFilter(&part.Keys, &foundRecords{})
 	selection.MACs, selection.IPs, selection.IsFill = append(selection.MACs, part.MACs...), append(selection.IPs, part.IPs...), part.IsFill
-	p.selectedCount += len(part.MACs) + len(part.IPs)
-	if p.selectedCount > maxSelectedCount || len(p.selections) > maxOutstandingCount {
+	partial.selectedCount += len(part.MACs) + len(part.IPs)
+	if partial.selectedCount > maxSelectedCount || len(partial.selections) > maxOutstandingCount {
 		return ErrOutstanding
 	}
 	return nil
 }
 
-func (p *Peer) deleteSelection(vni fabric.VNI) {
-	if selection := p.selections[vni]; selection != nil {
-		p.selectedCount -= len(selection.MACs) + len(selection.IPs)
-		delete(p.selections, vni)
+func (partial *partialSession) deleteSelection(vni fabric.VNI) {
+	if selection := partial.selections[vni]; selection != nil {
+		partial.selectedCount -= len(selection.MACs) + len(selection.IPs)
+		delete(partial.selections, vni)
 	}
 }
 
 // queueFills returns subscriptions without those that it has queued as fills. It overwrites subscriptions.
-func (p *Peer) queueFills(now fabric.Instant, subscriptions []wire.Subscription) []wire.Subscription {
+func (partial *partialSession) queueFills(now fabric.Instant, subscriptions []wire.Subscription) []wire.Subscription {
 	return slices.DeleteFunc(subscriptions, func(subscription wire.Subscription) bool {
-		selection := p.selections[subscription.VNI]
+		selection := partial.selections[subscription.VNI]
 		if selection == nil || !selection.IsFill {
 			return false
 		}
-		p.deleteSelection(subscription.VNI)
-		if len(p.fills) == 0 {
-			p.fillSize, p.nextFillAt = 0, now
+		partial.deleteSelection(subscription.VNI)
+		if len(partial.fills) == 0 {
+			partial.fillSize, partial.nextFillAt = 0, now
 		}
-		p.fills, p.fillSize = append(p.fills, transfer{vni: subscription.VNI}), p.fillSize+p.server.getOrCreate(subscription.VNI).CountRecords()
-		if len(p.fills) > 1 {
+		partial.fills, partial.fillSize = append(partial.fills, transfer{vni: subscription.VNI}), partial.fillSize+partial.peer.server.getOrCreate(subscription.VNI).CountRecords()
+		if len(partial.fills) > 1 {
 			// Several fills are those of a starting switch, whose racks lack a link until they end.
-			p.fillSize = math.MaxInt32
+			partial.fillSize = math.MaxInt32
 		}
 		return true
 	})
 }
 
 // HasFills reports whether some fill is unfinished.
-func (p *Peer) HasFills() bool { return len(p.fills) > 0 }
+func (p *Peer) HasFills() bool { return len(p.partial.fills) > 0 }
 
 // SendFill sends about one UPDATE of a fill, unless that would exceed the rate. It returns the cost in records.
 func (p *Peer) SendFill(now fabric.Instant) (cost int) {
-	if len(p.fills) == 0 || now < p.nextFillAt || !p.readiness.IsComplete && !p.readiness.IsProvisional {
+	if len(p.partial.fills) == 0 || now < p.partial.nextFillAt || !p.readiness.IsComplete && !p.readiness.IsProvisional {
 		return 0
 	}
-	cost = p.sendAnswerChunk(&p.fills)
+	cost = p.sendAnswerChunk(&p.partial.fills)
 	maxRate := p.parameters.FillRate
-	rate := max(1, maxRate/maxFillSlowdown, min(maxRate, p.fillSize/int(fillTime/time.Second)))
-	p.nextFillAt = max(p.nextFillAt, now.Add(-fillBurstTime)).Add(time.Duration(cost) * time.Second / time.Duration(rate))
+	rate := max(1, maxRate/maxFillSlowdown, min(maxRate, p.partial.fillSize/int(fillTime/time.Second)))
+	p.partial.nextFillAt = max(p.partial.nextFillAt, now.Add(-fillBurstTime)).Add(time.Duration(cost) * time.Second / time.Duration(rate))
 	return cost
 }
 
 // isComparisonPremature reports whether the switch imports on demand, and its next answer would be a comparison with a table that is still loading.
 // Such an answer costs a lookup per key, and the offers after the load repeat it.
-func (p *Peer) isComparisonPremature() bool {
-	return p.policy.IsOnDemand && p.server.isLoading() && !p.HasJoins()
+func (partial *partialSession) isComparisonPremature() bool {
+	return partial.policy.IsOnDemand && partial.peer.server.isLoading() && !partial.peer.HasJoins()
 }
 
 // needsPartialAnswer is false for a join in a scoped round, because a lookup could not follow before the recovery ends.
-func (p *Peer) needsPartialAnswer(request *transfer, isJoin bool) bool {
-	if p.selections[request.vni] != nil {
+func (partial *partialSession) needsPartialAnswer(request *transfer, isJoin bool) bool {
+	if partial.selections[request.vni] != nil {
 		return true
 	}
-	if request.isStarted || !p.policy.IsOnDemand && (!isJoin || !p.readiness.IsComplete) {
+	if request.isStarted || !partial.policy.IsOnDemand && (!isJoin || !partial.peer.readiness.IsComplete) {
 		return false
 	}
-	segment := p.server.GetTable(request.vni)
-	return segment != nil && segment.CountRecords() > int(p.policy.Threshold)
+	segment := partial.peer.server.GetTable(request.vni)
+	return segment != nil && segment.CountRecords() > int(partial.policy.Threshold)
 }
 
 // sendPartialAnswers answers those of the requests at the front of queue that need a partial answer, and returns their cost.
 // If that is zero, one chunk reaches none.
-func (p *Peer) sendPartialAnswers(queue *[]transfer) (cost int) {
-	if p.policy.Threshold == 0 {
+func (partial *partialSession) sendPartialAnswers(queue *[]transfer) (cost int) {
+	if partial.policy.Threshold == 0 {
 		return 0
 	}
-	isJoin := queue != &p.transfers[repairPriority]
+	isJoin := queue != &partial.peer.transfers[repairPriority]
 	for index := 0; index < min(len(*queue), chunkSize/segmentCost+1) && cost < chunkSize; {
-		if request := &(*queue)[index]; p.needsPartialAnswer(request, isJoin) {
-			cost += p.sendPartialAnswer(request)
+		if request := &(*queue)[index]; partial.needsPartialAnswer(request, isJoin) {
+			cost += partial.sendPartialAnswer(request)
 			copy((*queue)[1:], (*queue)[:index])
 			(*queue)[0], *queue = transfer{}, (*queue)[1:]
 		} else {
@@ -168,16 +169,17 @@ func (p *Peer) sendPartialAnswers(queue *[]transfer) (cost int) {
 }
 
 // sendPartialAnswer sends the whole answer at once. The switch ignores a change that precedes the record of its key.
-func (p *Peer) sendPartialAnswer(request *transfer) (cost int) {
+func (partial *partialSession) sendPartialAnswer(request *transfer) (cost int) {
+	p := partial.peer
 	s := p.server
 	segment := s.getOrCreate(request.vni)
 	keys := wire.Keys{VNI: request.vni}
-	if selection := p.selections[request.vni]; selection != nil {
+	if selection := partial.selections[request.vni]; selection != nil {
 		keys = selection.Keys
 	} else {
-		p.resetFilter(request.vni)
+		partial.resetFilter(request.vni)
 	}
-	p.deleteSelection(request.vni)
+	partial.deleteSelection(request.vni)
 	var local []fabric.Address
 	for _, rack := range p.Racks.List() {
 		local = segment.AppendAtRack(local, rack)
@@ -190,15 +192,15 @@ func (p *Peer) sendPartialAnswer(request *transfer) (cost int) {
 	for _, record := range found.bindings {
 		selected.MergeBinding(&record)
 	}
-	p.flush(false)
-	p.addToFilter(&wire.Keys{VNI: request.vni}, &found)
+	p.stream.flush(false)
+	partial.addToFilter(&wire.Keys{VNI: request.vni}, &found)
 	racks := segment.ListHostingRacks()
 	p.transport.Send(&wire.HostingRacks{VNI: request.vni, Racks: racks})
 	for queue := []transfer{*request}; len(queue) > 0; {
 		addressCount, _ := p.sendChunk(&queue, &s.chunk, func(fabric.VNI) answerSource { return answerSource{segment: &selected} })
 		s.Counters.BulkRecordsSent += uint64(addressCount)
 	}
-	if p.policy.IsOnDemand {
+	if partial.policy.IsOnDemand {
 		s.vacancies.add(request.vni)
 	}
 	return segmentCost + len(keys.MACs) + len(keys.IPs) + len(local) + len(racks)/segmentCost
@@ -244,15 +246,16 @@ func findRecords(segment *table.Segment, keys *wire.Keys, addresses []fabric.Add
 }
 
 // answerLookup answers from the table as it is. The switch knows from the last Readiness what that covers.
-func (p *Peer) answerLookup(keys *wire.Keys) {
+func (partial *partialSession) answerLookup(keys *wire.Keys) {
+	p := partial.peer
 	s := p.server
 	s.Counters.Lookups += uint64(len(keys.MACs) + len(keys.IPs))
-	p.flush(false)
+	p.stream.flush(false)
 	var found foundRecords
 	if segment := s.GetTable(keys.VNI); segment != nil {
 		found = findRecords(segment, keys, nil)
 	}
-	p.addToFilter(keys, &found)
+	partial.addToFilter(keys, &found)
 	for _, batch := range [...]changeBatch{
 		{addresses: wire.Addresses{Records: found.addresses}, bindings: wire.Bindings{Records: found.bindings}}, {addresses: wire.Addresses{Records: found.owners}},
 	} {
@@ -276,8 +279,8 @@ func (s *Server) sendVacatedRacks(now fabric.Instant) {
 		}
 		vacated := wire.HostingRacks{VNI: vni, IsVacated: true, Racks: segment.TakeVacatedRacks()}
 		for _, p := range s.peers {
-			if len(vacated.Racks) > 0 && p.filters.Get(vni) != nil && !p.isSuspended {
-				p.flush(false)
+			if len(vacated.Racks) > 0 && p.partial.filters.Get(vni) != nil && !p.isSuspended {
+				p.stream.flush(false)
 				p.transport.Send(&vacated)
 			}
 		}

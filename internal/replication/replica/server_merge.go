@@ -92,7 +92,7 @@ func (p *Peer) getOrigin() *Peer {
 
 func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 	s, records, isRoute := p.server, message.Records, !p.isReflector && !message.IsBulk
-	first := p.takeSerials(message)
+	first := p.relays.takeSerials(message)
 	if p.isReflector && !message.IsBulk && first.incarnation == 0 {
 		records = s.applied.DeleteRepeats(records)
 	}
@@ -121,7 +121,7 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			continue
 		}
 		if isRoute {
-			s.recordRoute(now, record)
+			s.retention.recordRoute(now, record)
 		} else if message.IsBulk && !s.Tracker.HasRecovered() {
 			s.retention.recordCopy(&segment.Segment, record)
 		}

@@ -50,7 +50,8 @@ func (s *Server) getMeshOfferedCount() uint64 {
 
 // countMissingChanges returns how many of the unlogged, numbered changes that the reflector is owed lie beyond its receipts.
 // It returns math.MaxUint64 if later receipts cannot cover them.
-func (p *Peer) countMissingChanges() (missingCount uint64) {
+func (relays *relays) countMissingChanges() (missingCount uint64) {
+	p := relays.peer
 	offeredCount := p.stream.offeredCount
 	if offeredCount == 0 || offeredCount < p.server.unlogged.removedOriginCount {
 		return math.MaxUint64
@@ -60,7 +61,7 @@ func (p *Peer) countMissingChanges() (missingCount uint64) {
 		if r.count <= offeredCount {
 			continue
 		}
-		switch receipt := p.relays.received.get(origin.id); {
+		switch receipt := relays.received.get(origin.id); {
 		case r.priorCount > offeredCount, origin == p && r.incarnation != p.incarnation:
 			return math.MaxUint64
 		case origin == p:
@@ -77,17 +78,17 @@ func (p *Peer) countMissingChanges() (missingCount uint64) {
 
 // postponeOffers reports whether the offers that are due wait for the reflector's receipts, and requests those.
 // The wait ends with an answer that covers no further change.
-func (p *Peer) postponeOffers() bool {
-	current := offerWait{p.server.unlogged.count, p.countMissingChanges()}
-	switch r := &p.relays; {
-	case p.NeedsRelays || current.missingCount == 0 || current.missingCount == math.MaxUint64:
+func (relays *relays) postponeOffers() bool {
+	current := offerWait{relays.peer.server.unlogged.count, relays.countMissingChanges()}
+	switch {
+	case relays.peer.NeedsRelays || current.missingCount == 0 || current.missingCount == math.MaxUint64:
 		return false
-	case r.isAwaited:
-	case current == r.offerWait:
+	case relays.isAwaited:
+	case current == relays.offerWait:
 		return false
 	default:
-		r.offerWait = current
-		p.sendReceiptRequest()
+		relays.offerWait = current
+		relays.sendReceiptRequest()
 	}
 	return true
 }

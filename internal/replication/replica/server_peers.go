@@ -49,7 +49,7 @@ type peerSession struct {
 	subscriptions bitSet
 	stream        stream
 	relays        relays
-	partialSession
+	partial       partialSession
 	// readiness is the last one sent to a switch.
 	readiness wire.Readiness
 	// wasServed means that some Readiness was complete.
@@ -68,6 +68,10 @@ type peerSession struct {
 	hasDropped bool
 	// hasQuarantined is the next result of TakeQuarantined.
 	hasQuarantined bool
+}
+
+func newPeerSession(p *Peer) peerSession {
+	return peerSession{stream: stream{peer: p}, relays: relays{peer: p}, partial: partialSession{peer: p}}
 }
 
 type bitSet []uint64
@@ -90,6 +94,7 @@ func (set bitSet) remove(index uint32) {
 // AddPeer adds a peer without a session.
 func (s *Server) AddPeer(now fabric.Instant, id fabric.RouterID, isReflector bool) *Peer {
 	p := &Peer{link: link{isCopySource: !isReflector}, id: id, server: s, isReflector: isReflector}
+	p.peerSession = newPeerSession(p)
 	p.owner, p.parameters, p.source = p, s.config.Parameters, s.Tracker.AddSource(now, id, isReflector, p)
 	if s.peers = append(s.peers, p); isReflector {
 		s.reflectors = append(s.reflectors, p)
@@ -119,12 +124,12 @@ func (p *Peer) OpenSession(session Session) {
 
 // CloseSession keeps the cursor into a reflector's log, and its unmerged offers.
 func (p *Peer) CloseSession(now fabric.Instant) {
-	p.deleteFilters()
+	p.partial.deleteFilters()
 	if p.closeSession(); !p.isReflector {
 		// A switch offers again in its next session.
 		p.pulls, p.queue, p.urgentQueue = nil, nil, nil
 	}
-	p.peerSession, p.Racks, p.NeedsRelays, p.server.hasRequests = peerSession{}, table.RackSet{}, false, true
+	p.peerSession, p.Racks, p.NeedsRelays, p.server.hasRequests = newPeerSession(p), table.RackSet{}, false, true
 	p.server.Tracker.CloseSession(now, p.source)
 }
 
@@ -209,7 +214,7 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 		p.server.quarantine.current = Input{}
 		return true, err
 	}
-	return p.handleLookupMessage(message)
+	return p.partial.handleLookupMessage(message)
 }
 
 func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
@@ -234,12 +239,12 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		p.receiveRackDenial(now, message)
 	case *wire.Numbering:
 		if p.isReflector {
-			p.receiveNumbering(message)
+			p.relays.receiveNumbering(message)
 		}
 	case *wire.ReceiptRequest:
 		p.relays.isPending = p.isReflector
 	case *wire.Receipts:
-		p.receiveReceipts(message)
+		p.relays.receiveReceipts(message)
 	case *wire.Bindings:
 		p.receiveBindings(now, message)
 	case *wire.Subscribe:
@@ -247,10 +252,10 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 			p.subscriptions.add(s.getOrCreate(message.Subscriptions[index].VNI).ordinal)
 		}
 		s.hasWaitingJoins = s.hasWaitingJoins || !p.isReflector && !p.readiness.IsComplete
-		return p.addTransfers(p.queueFills(now, message.Subscriptions))
+		return p.addTransfers(p.partial.queueFills(now, message.Subscriptions))
 	case *wire.Unsubscribe:
 		for _, vni := range message.VNIs {
-			p.deleteFilter(vni)
+			p.partial.deleteFilter(vni)
 			if segment := s.segments.Get(vni); segment != nil {
 				p.subscriptions.remove(segment.ordinal)
 			}
@@ -265,7 +270,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.Progress:
 		p.recordProgress(message)
 		p.storedAt, p.hasHeardSwitches = message.StoredAt, message.HasHeardSwitches
-		s.mergeWatermark(now, message.Watermark)
+		s.retention.mergeWatermark(now, message.Watermark)
 	case *wire.Marker:
 		if p.isReflector && !p.receiveMarker(now, message) {
 			return ErrOutstanding
@@ -306,7 +311,7 @@ func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introd
 	if p.isIntroduced {
 		return ErrNotIntroduced
 	}
-	if s.mergeWatermark(now, introduction.Watermark); p.session == nil {
+	if s.retention.mergeWatermark(now, introduction.Watermark); p.session == nil {
 		return nil
 	}
 	startedAt := now.Add(-introduction.Uptime)
@@ -321,8 +326,8 @@ func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introd
 		}
 	}
 	p.sendUnproven(s.unproven.listSorted())
-	p.startStream(now, introduction.Cursor)
-	p.flush(!p.isOfferPremature())
+	p.stream.startStream(now, introduction.Cursor)
+	p.stream.flush(!p.stream.isOfferPremature())
 	return nil
 }
 

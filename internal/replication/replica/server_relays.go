@@ -19,6 +19,7 @@ type serial struct {
 
 // relays is the part of a session with a reflector that decides which relays it needs.
 type relays struct {
+	peer *Peer
 	// received holds the peer's latest receipt for each origin, and sent this reflector's. An answer has only the ranges that differ from sent.
 	received, sent receiptTable
 	// askedEnd is the log's count at the last request, whose answer is about the changes below it.
@@ -65,76 +66,81 @@ func (t *receiptTable) set(receipt wire.Receipt) (hasChanged bool) {
 	return hasChanged
 }
 
-func (p *Peer) receiveNumbering(numbering *wire.Numbering) {
+func (relays *relays) receiveNumbering(numbering *wire.Numbering) {
+	p := relays.peer
 	if p.merged.Incarnation != p.incarnation || p.merged.End != numbering.First {
 		p.merged = wire.Receipt{Reflector: p.id, Incarnation: p.incarnation, First: numbering.First, End: numbering.First}
 	}
-	p.relays.numberedCount = int(numbering.Count)
+	relays.numberedCount = int(numbering.Count)
 }
 
 // takeSerials returns the serial of the first record of message, or zero. The others follow it.
-func (p *Peer) takeSerials(message *wire.Addresses) (first serial) {
-	if message.IsBulk || len(message.Records) > p.relays.numberedCount {
-		p.relays.numberedCount = 0
+func (relays *relays) takeSerials(message *wire.Addresses) (first serial) {
+	p := relays.peer
+	if message.IsBulk || len(message.Records) > relays.numberedCount {
+		relays.numberedCount = 0
 		return serial{}
 	}
 	first = serial{p.incarnation, p.merged.End}
-	p.relays.numberedCount -= len(message.Records)
+	relays.numberedCount -= len(message.Records)
 	p.merged.End += uint64(len(message.Records))
 	return first
 }
 
-func (p *Peer) receiveReceipts(message *wire.Receipts) {
+func (relays *relays) receiveReceipts(message *wire.Receipts) {
 	for _, receipt := range message.Ranges {
-		p.relays.received.set(receipt)
+		relays.received.set(receipt)
 	}
-	p.relays.isAwaited = false
+	relays.isAwaited = false
 }
 
 // sendReceipts tells the reflector which changes of the others this table has merged since the last Receipts. Besides
 // answering a request, it precedes each message that makes the peer send all its relays.
-func (p *Peer) sendReceipts() {
+func (relays *relays) sendReceipts() {
+	p := relays.peer
 	answer := &p.server.receipts
 	answer.Ranges = answer.Ranges[:0]
 	for _, origin := range p.server.reflectors {
-		if origin != p && origin.merged.First < origin.merged.End && p.relays.sent.set(origin.merged) {
+		if origin != p && origin.merged.First < origin.merged.End && relays.sent.set(origin.merged) {
 			answer.Ranges = append(answer.Ranges, origin.merged)
 		}
 	}
-	if p.relays.isPending || len(answer.Ranges) > 0 {
-		p.relays.isPending = false
+	if relays.isPending || len(answer.Ranges) > 0 {
+		relays.isPending = false
 		p.transport.Send(answer)
 	}
 }
 
 // getRelayEnd returns the index below which the relays wait no longer.
-func (p *Peer) getRelayEnd() uint64 {
+func (relays *relays) getRelayEnd() uint64 {
+	p := relays.peer
 	switch log, st := &p.server.log, &p.stream; {
 	case p.NeedsRelays || len(p.server.reflectors) < 2:
 		return log.count
-	case p.relays.isAwaited:
+	case relays.isAwaited:
 		return st.index
-	case log.count-max(st.index, p.relays.askedEnd) <= uint64(p.parameters.MaxUnaskedRelayCount):
+	case log.count-max(st.index, relays.askedEnd) <= uint64(p.parameters.MaxUnaskedRelayCount):
 		return log.count
 	default:
-		return max(st.index, p.relays.askedEnd)
+		return max(st.index, relays.askedEnd)
 	}
 }
 
 // requestReceipts asks about the relays that are still unsent.
-func (p *Peer) requestReceipts() {
-	if !p.relays.isAwaited && p.stream.index < p.server.log.count {
-		p.sendReceiptRequest()
+func (relays *relays) requestReceipts() {
+	if !relays.isAwaited && relays.peer.stream.index < relays.peer.server.log.count {
+		relays.sendReceiptRequest()
 	}
 }
 
-func (p *Peer) sendReceiptRequest() {
-	p.relays.isAwaited, p.relays.askedEnd = true, p.server.log.count
-	p.transport.Send(&wire.ReceiptRequest{})
+func (relays *relays) sendReceiptRequest() {
+	relays.isAwaited, relays.askedEnd = true, relays.peer.server.log.count
+	relays.peer.transport.Send(&wire.ReceiptRequest{})
 }
 
 // sendRelays sends the changes of other reflectors below end, unless the peer has them.
-func (p *Peer) sendRelays(end uint64) (hasSent bool) {
+func (relays *relays) sendRelays(end uint64) (hasSent bool) {
+	p := relays.peer
 	s, st := p.server, &p.stream
 	var receipt wire.Receipt
 	for s.output.reset(); st.index < end; st.index++ {
@@ -143,10 +149,10 @@ func (p *Peer) sendRelays(end uint64) (hasSent bool) {
 			continue
 		}
 		if receipt.Reflector != entry.origin.id {
-			receipt = p.relays.received.get(entry.origin.id)
+			receipt = relays.received.get(entry.origin.id)
 		}
 		isReceived := entry.serial.incarnation == receipt.Incarnation && entry.serial.number >= receipt.First && entry.serial.number < receipt.End
-		if !isReceived && p.isSendable(st.index, entry) {
+		if !isReceived && p.stream.isSendable(st.index, entry) {
 			s.output.add(entry)
 		}
 	}

@@ -49,7 +49,7 @@ func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, disca
 		loaded.DeleteFunc(func(record *fabric.Address, _ bool) bool {
 			if isOldAddress(record, watermark) {
 				discarded = append(discarded, *record)
-				s.addOwnUnverifiedRecord(&unverifiedAddress{*record})
+				s.unverifiedRecords.addOwnUnverifiedRecord(&unverifiedAddress{*record})
 			}
 			return isOldAddress(record, watermark)
 		})
@@ -77,7 +77,7 @@ func (s *Server) RestoreBinding(record *fabric.Binding) (previous fabric.Binding
 	if s.retention.watermark > s.restore.verifiedAt && isOldBinding(record, s.retention.watermark) {
 		// The next commit deletes it from the disk.
 		s.host.RecordBinding(record, record)
-		s.addOwnUnverifiedRecord(&unverifiedBinding{*record})
+		s.unverifiedRecords.addOwnUnverifiedRecord(&unverifiedBinding{*record})
 		return previous, false
 	}
 	return s.getOrCreate(record.VNI).MergeBinding(record)

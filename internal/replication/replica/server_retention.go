@@ -20,6 +20,7 @@ const (
 
 // retention is a Server's collection state. The table is never behind: watermark is at most verifiedAt.
 type retention struct {
+	server    *Server
 	watermark fabric.Timestamp
 	history
 	// storedAt is the verifiedAt of the disk.
@@ -63,11 +64,11 @@ func (s *Server) GetRetention() node.Retention {
 func (s *Server) IsContinuous() bool { return s.retention.isContinuous }
 
 // getHistory returns what the table proves.
-func (s *Server) getHistory() history {
-	if s.IsRestoring() {
+func (retention *retention) getHistory() history {
+	if retention.server.IsRestoring() {
 		return history{}
 	}
-	return s.retention.getProven(s.retention.watermark)
+	return retention.getProven(retention.watermark)
 }
 
 // SetTombstoneRetention replaces ServerConfig.TombstoneRetention, also for the tombstones that wait for their collection.
@@ -91,42 +92,44 @@ func (s *Server) SetEveryTableLost(now fabric.Instant, isLost bool) {
 }
 
 // HasLostRecords reports whether this table and those of the connected reflectors have all missed a collection.
-func (s *Server) HasLostRecords() bool { return s.retention.watermark != 0 && !s.hasVerifiedTable() }
+func (s *Server) HasLostRecords() bool {
+	return s.retention.watermark != 0 && !s.retention.hasVerifiedTable()
+}
 
 // hasVerifiedTable reports whether this reflector or a connected one has been verified beyond the watermark.
-func (s *Server) hasVerifiedTable() bool {
-	r := &s.retention
-	return r.verifiedAt > r.watermark || slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return p.verifiedAt > r.watermark })
+func (retention *retention) hasVerifiedTable() bool {
+	return retention.verifiedAt > retention.watermark || slices.ContainsFunc(retention.server.reflectors, func(p *Peer) bool { return p.verifiedAt > retention.watermark })
 }
 
 // MayLackOldRecords reports whether an old record may be only on a switch: no reflector in reach is verified, or none
 // was before this one's start and some switch is unheard.
 func (s *Server) MayLackOldRecords() bool {
-	return !s.hasVerifiedTable() || !s.hasMeshHeardSwitches() && s.retention.isHistoryNew
+	return !s.retention.hasVerifiedTable() || !s.retention.hasMeshHeardSwitches() && s.retention.isHistoryNew
 }
 
 // MayHaveMissedCollection reports whether no reflector has a verified table, and the switches that were heard have supplied
 // records that may have been deleted and collected since they last had a reflector. Only an unheard switch can know that.
 func (s *Server) MayHaveMissedCollection(now fabric.Instant) bool {
-	return s.retention.oldestCopy != 0 && s.retention.oldestCopy < s.getUnknownWatermark(now) && !s.hasVerifiedTable()
+	return s.retention.oldestCopy != 0 && s.retention.oldestCopy < s.retention.getUnknownWatermark(now) && !s.retention.hasVerifiedTable()
 }
 
 // getUnknownWatermark returns the highest watermark that only an unheard switch may know, or zero.
-func (s *Server) getUnknownWatermark(now fabric.Instant) fabric.Timestamp {
-	r, duration := &s.retention, s.config.TombstoneRetention
+func (retention *retention) getUnknownWatermark(now fabric.Instant) fabric.Timestamp {
+	s := retention.server
+	duration := s.config.TombstoneRetention
 	// A table that knows the watermark f has been verified up to a retention after f.
-	maxWatermark := s.host.ReadClock(r.startedAt).Add(-duration)
-	if r.watermark.Add(duration+duration/retentionSteps) >= maxWatermark || !s.MayLackOldRecords() || s.hasMeshHeardSwitches() || now.Sub(r.startedAt) >= MaxSwitchAbsence {
+	maxWatermark := s.host.ReadClock(retention.startedAt).Add(-duration)
+	if retention.watermark.Add(duration+duration/retentionSteps) >= maxWatermark || !s.MayLackOldRecords() || retention.hasMeshHeardSwitches() || now.Sub(retention.startedAt) >= MaxSwitchAbsence {
 		return 0
 	}
 	return maxWatermark
 }
 
 // recordCopy precedes the merge of a copy into segment. A record that the table has may be a route, which a rack has just confirmed.
-func (r *retention) recordCopy(segment *table.Segment, record *fabric.Address) {
-	if claimedAt := record.GetClaimTime(); !record.IsWithdrawn() && (r.oldestCopy == 0 || claimedAt < r.oldestCopy) {
+func (retention *retention) recordCopy(segment *table.Segment, record *fabric.Address) {
+	if claimedAt := record.GetClaimTime(); !record.IsWithdrawn() && (retention.oldestCopy == 0 || claimedAt < retention.oldestCopy) {
 		if current, isKnown := segment.Get(record.MAC); !isKnown || record.Supersedes(&current) {
-			r.oldestCopy = claimedAt
+			retention.oldestCopy = claimedAt
 		}
 	}
 }
@@ -140,24 +143,24 @@ func (s *Server) GetWithdrawalTime(now fabric.Instant) fabric.Timestamp {
 }
 
 // recordRoute precedes the merge of a switch's route. The number of a managed VM need not be a recent time.
-func (s *Server) recordRoute(now fabric.Instant, route *fabric.Address) {
-	if r := &s.retention; !r.isContinuous && isOldAddress(route, s.host.ReadClock(now).Add(-s.config.TombstoneRetention)) {
-		if r.routed == nil {
-			r.routed = map[fabric.Key]fabric.Sequence{}
+func (retention *retention) recordRoute(now fabric.Instant, route *fabric.Address) {
+	if !retention.isContinuous && isOldAddress(route, retention.server.host.ReadClock(now).Add(-retention.server.config.TombstoneRetention)) {
+		if retention.routed == nil {
+			retention.routed = map[fabric.Key]fabric.Sequence{}
 		}
-		r.routed[route.Key] = route.Sequence
+		retention.routed[route.Key] = route.Sequence
 	}
 }
 
 // mergeWatermark makes suspects of the old records of a table that has missed a collection, and recovers again.
-func (s *Server) mergeWatermark(now fabric.Instant, watermark fabric.Timestamp) {
-	r := &s.retention
-	if r.watermark = max(r.watermark, watermark); watermark <= r.verifiedAt {
+func (retention *retention) mergeWatermark(now fabric.Instant, watermark fabric.Timestamp) {
+	s := retention.server
+	if retention.watermark = max(retention.watermark, watermark); watermark <= retention.verifiedAt {
 		return
 	}
-	r.history = r.skipTo(watermark)
+	retention.history = retention.skipTo(watermark)
 	isOld := func(record *fabric.Address) bool {
-		sequence, isRouted := r.routed[record.Key]
+		sequence, isRouted := retention.routed[record.Key]
 		return isOldAddress(record, watermark) && (!isRouted || sequence != record.Sequence)
 	}
 	hasOld := func(vni fabric.VNI) bool {
@@ -176,15 +179,15 @@ func (s *Server) mergeWatermark(now fabric.Instant, watermark fabric.Timestamp) 
 		segment := s.segments.Get(vni)
 		segment.merged = nil
 		for _, record := range listAddresses(&segment.Segment, isOld) {
-			s.addOwnUnverifiedRecord(&unverifiedAddress{record})
+			s.unverifiedRecords.addOwnUnverifiedRecord(&unverifiedAddress{record})
 		}
 		for _, record := range segment.Bindings.List() {
 			if isOldBinding(&record, watermark) {
-				s.addOwnUnverifiedRecord(&unverifiedBinding{record})
+				s.unverifiedRecords.addOwnUnverifiedRecord(&unverifiedBinding{record})
 			}
 		}
-		segment.DeleteFunc(s.makeDeleter(now, isOld))
-		segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return isOldBinding(record, watermark) }))
+		segment.DeleteFunc(retention.makeDeleter(now, isOld))
+		segment.DeleteBindingsFunc(retention.makeBindingDeleter(func(record *fabric.Binding) bool { return isOldBinding(record, watermark) }))
 	}
 	for _, p := range s.peers {
 		p.merged = wire.Receipt{}
@@ -193,35 +196,35 @@ func (s *Server) mergeWatermark(now fabric.Instant, watermark fabric.Timestamp) 
 	s.incarnation, s.log.first = s.incarnation+2, s.log.count
 	s.applied.Clear()
 	s.Tracker.ForgetFlushes(now)
-	r.proposal, r.oldestCopy, r.hasHeardSwitches, r.tableLostAt = timedValue{}, 0, false, now
+	retention.proposal, retention.oldestCopy, retention.hasHeardSwitches, retention.tableLostAt = timedValue{}, 0, false, now
 }
 
-func (s *Server) makeDeleter(now fabric.Instant, shouldDelete func(*fabric.Address) bool) func(*fabric.Address, bool) bool {
+func (retention *retention) makeDeleter(now fabric.Instant, shouldDelete func(*fabric.Address) bool) func(*fabric.Address, bool) bool {
 	return func(record *fabric.Address, isMarked bool) bool {
 		isDeleted := shouldDelete(record)
 		if isDeleted {
-			s.host.RecordDeletion(now, record, isMarked)
+			retention.server.host.RecordDeletion(now, record, isMarked)
 		}
 		return isDeleted
 	}
 }
 
-func (s *Server) makeBindingDeleter(shouldDelete func(*fabric.Binding) bool) func(*fabric.Binding) bool {
+func (retention *retention) makeBindingDeleter(shouldDelete func(*fabric.Binding) bool) func(*fabric.Binding) bool {
 	return func(record *fabric.Binding) bool {
 		isDeleted := shouldDelete(record)
 		if isDeleted {
-			s.host.RecordBinding(record, nil)
+			retention.server.host.RecordBinding(record, nil)
 		}
 		return isDeleted
 	}
 }
 
 // advanceVerification inherits verifiedAt from a reconciled reflector, or proves it by flushing the mesh.
-func (s *Server) advanceVerification(now fabric.Instant) {
-	r := &s.retention
-	if !r.hasHeardSwitches {
+func (retention *retention) advanceVerification(now fabric.Instant) {
+	s := retention.server
+	if !retention.hasHeardSwitches {
 		isUnheard := func(p *Peer) bool { return !p.isReflector && !p.source.HasEverBeenFlushed() }
-		r.hasHeardSwitches = !slices.ContainsFunc(s.peers, isUnheard) || now.Sub(r.startedAt) >= MaxSwitchAbsence
+		retention.hasHeardSwitches = !slices.ContainsFunc(s.peers, isUnheard) || now.Sub(retention.startedAt) >= MaxSwitchAbsence
 	}
 	if len(s.quarantine.segments) > 0 {
 		// The table may lack tombstones and live records, so it stops the collection as an absent reflector does.
@@ -229,87 +232,87 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 	}
 	for _, p := range s.reflectors {
 		// The own history covers the records that are unverified records now, so it must prove nothing until they are decided.
-		if (p.verifiedAt > r.verifiedAt || p.verifiedAt == r.verifiedAt && p.gaps != r.gaps) && p.IsReconciled() && !s.unverifiedRecords.hasOwnRecords {
-			r.history = r.join(p.history)
+		if (p.verifiedAt > retention.verifiedAt || p.verifiedAt == retention.verifiedAt && p.gaps != retention.gaps) && p.IsReconciled() && !s.unverifiedRecords.hasOwnRecords {
+			retention.history = retention.join(p.history)
 		}
 	}
 	if !s.IsWhole() {
 		return
 	}
 	clock, step := s.host.ReadClock(now), fabric.Timestamp(s.config.TombstoneRetention/retentionSteps)
-	if expiresAt := r.verifiedAt.Add(s.config.TombstoneRetention); expiresAt >= clock {
-		r.continuity, r.routed = timedValue{expiresAt, now}, nil
+	if expiresAt := retention.verifiedAt.Add(s.config.TombstoneRetention); expiresAt >= clock {
+		retention.continuity, retention.routed = timedValue{expiresAt, now}, nil
 	}
-	r.isContinuous = r.continuity.value != 0 && r.continuity.value >= s.host.ReadClock(r.continuity.at)
-	proposed, lostAt := clock/step*step, s.host.ReadClock(s.findLatestLoss())
-	if proposed <= lostAt && r.verifiedAt <= lostAt {
+	retention.isContinuous = retention.continuity.value != 0 && retention.continuity.value >= s.host.ReadClock(retention.continuity.at)
+	proposed, lostAt := clock/step*step, s.host.ReadClock(retention.findLatestLoss())
+	if proposed <= lostAt && retention.verifiedAt <= lostAt {
 		// A switch that is verified only within a gap has no record that an absence could disprove.
 		proposed = clock
 	}
 	// A table that was never verified knows no watermark, as at a fabric's first start.
-	if r.proposal.value <= r.verifiedAt && proposed > r.verifiedAt && (r.isContinuous || r.verifiedAt == 0 || s.hasMeshHeardSwitches()) {
-		r.proposal = timedValue{proposed, now}
+	if retention.proposal.value <= retention.verifiedAt && proposed > retention.verifiedAt && (retention.isContinuous || retention.verifiedAt == 0 || retention.hasMeshHeardSwitches()) {
+		retention.proposal = timedValue{proposed, now}
 		s.Tracker.FlushMesh(now)
 	}
-	isAhead := func(p *Peer) bool { return p.verifiedAt > r.verifiedAt }
-	if r.proposal.value > r.verifiedAt && s.Tracker.GetMeshFlushTime() >= r.proposal.at && !slices.ContainsFunc(s.reflectors, isAhead) {
-		r.isHistoryNew = r.isHistoryNew || r.verifiedAt <= r.watermark
-		r.gaps = r.gaps.Add(fabric.Span{Start: r.verifiedAt, End: lostAt})
-		r.verifiedAt = r.proposal.value
+	isAhead := func(p *Peer) bool { return p.verifiedAt > retention.verifiedAt }
+	if retention.proposal.value > retention.verifiedAt && s.Tracker.GetMeshFlushTime() >= retention.proposal.at && !slices.ContainsFunc(s.reflectors, isAhead) {
+		retention.isHistoryNew = retention.isHistoryNew || retention.verifiedAt <= retention.watermark
+		retention.gaps = retention.gaps.Add(fabric.Span{Start: retention.verifiedAt, End: lostAt})
+		retention.verifiedAt = retention.proposal.value
 	}
 }
 
 // findLatestLoss returns an instant since which no reflector has lost a record. Any restart counts, because an old disk looks like a current one.
-func (s *Server) findLatestLoss() fabric.Instant {
-	lostAt := max(s.retention.startedAt, s.retention.tableLostAt)
-	for _, p := range s.reflectors {
+func (retention *retention) findLatestLoss() fabric.Instant {
+	lostAt := max(retention.startedAt, retention.tableLostAt)
+	for _, p := range retention.server.reflectors {
 		lostAt = max(lostAt, p.startedAt)
 	}
 	return lostAt
 }
 
-func (s *Server) hasMeshHeardSwitches() bool {
-	return s.retention.hasHeardSwitches && !slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return !p.hasHeardSwitches })
+func (retention *retention) hasMeshHeardSwitches() bool {
+	return retention.hasHeardSwitches && !slices.ContainsFunc(retention.server.reflectors, func(p *Peer) bool { return !p.hasHeardSwitches })
 }
 
 // advanceWatermark raises the watermark to 1 ns below what every reflector has stored for a whole retention period. Each switch
 // that was connected in that period has been told. So verifiedAt equals the watermark only after mergeWatermark has raised it,
 // which tells a table that may have discarded live records from one that an absent reflector keeps from being verified.
-func (s *Server) advanceWatermark(now fabric.Instant) {
-	r := &s.retention
-	storedByAll := min(r.storedAt, r.verifiedAt)
-	for _, p := range s.reflectors {
+func (retention *retention) advanceWatermark(now fabric.Instant) {
+	storedByAll := min(retention.storedAt, retention.verifiedAt)
+	for _, p := range retention.server.reflectors {
 		storedByAll = min(storedByAll, p.storedAt)
 	}
 	maxWatermark := storedByAll - 1
-	r.candidates = slices.DeleteFunc(r.candidates, func(candidate timedValue) bool {
-		if candidate.value <= maxWatermark && now.Sub(candidate.at) >= s.config.TombstoneRetention {
-			r.watermark = max(r.watermark, candidate.value)
+	retention.candidates = slices.DeleteFunc(retention.candidates, func(candidate timedValue) bool {
+		if candidate.value <= maxWatermark && now.Sub(candidate.at) >= retention.server.config.TombstoneRetention {
+			retention.watermark = max(retention.watermark, candidate.value)
 		}
-		return candidate.value > maxWatermark || candidate.value <= r.watermark
+		return candidate.value > maxWatermark || candidate.value <= retention.watermark
 	})
-	if last := len(r.candidates) - 1; maxWatermark > r.watermark && (last < 0 || maxWatermark > r.candidates[last].value) {
-		r.candidates = append(r.candidates, timedValue{maxWatermark, now})
+	if last := len(retention.candidates) - 1; maxWatermark > retention.watermark && (last < 0 || maxWatermark > retention.candidates[last].value) {
+		retention.candidates = append(retention.candidates, timedValue{maxWatermark, now})
 	}
 }
 
-func (s *Server) collectTombstones(now fabric.Instant) (hasWork bool) {
-	c, watermark := &s.retention.collection, s.retention.watermark
+func (retention *retention) collectTombstones(now fabric.Instant) (hasWork bool) {
+	s := retention.server
+	c, watermark := &retention.collection, retention.watermark
 	for _, p := range s.reflectors {
-		if p.requestHidden(watermark, func(vni fabric.VNI) { s.collectSegment(now, s.segments.Get(vni), watermark) }) {
+		if p.requestHidden(watermark, func(vni fabric.VNI) { retention.collectSegment(now, s.segments.Get(vni), watermark) }) {
 			s.hasRequests, hasWork = true, true
 		}
 	}
 	return c.advance(watermark, s.config.Parameters.CollectionBudget, s.ListVNIs, func(vni fabric.VNI) int {
 		segment := s.segments.Get(vni)
 		cost := getScanCost(&segment.Segment)
-		s.collectSegment(now, segment, c.watermark)
+		retention.collectSegment(now, segment, c.watermark)
 		s.deleteIfUnused(segment)
 		return cost
 	}) || hasWork
 }
 
-func (s *Server) collectSegment(now fabric.Instant, segment *serverSegment, watermark fabric.Timestamp) {
-	segment.DeleteTombstonesFunc(s.makeDeleter(now, func(record *fabric.Address) bool { return record.IsCollectable(watermark) }))
-	segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return segment.IsBindingCollectable(record, watermark) }))
+func (retention *retention) collectSegment(now fabric.Instant, segment *serverSegment, watermark fabric.Timestamp) {
+	segment.DeleteTombstonesFunc(retention.makeDeleter(now, func(record *fabric.Address) bool { return record.IsCollectable(watermark) }))
+	segment.DeleteBindingsFunc(retention.makeBindingDeleter(func(record *fabric.Binding) bool { return segment.IsBindingCollectable(record, watermark) }))
 }

@@ -9,6 +9,7 @@ import (
 
 // stream is the sending side of a peer's cursor.
 type stream struct {
+	peer *Peer
 	// Every change below index has been sent. A reflector has also been sent those of this one's own switches
 	// below eagerIndex. It most likely has the others from their origin.
 	index, eagerIndex uint64
@@ -22,32 +23,33 @@ type stream struct {
 }
 
 // startStream continues from cursor if the log still has it.
-func (p *Peer) startStream(now fabric.Instant, cursor wire.Cursor) {
-	s, st := p.server, &p.stream
-	if cursor.Incarnation != s.incarnation || cursor.OfferedCount > s.unlogged.count || !p.admitReplay(now, cursor.Index) {
+func (stream *stream) startStream(now fabric.Instant, cursor wire.Cursor) {
+	s := stream.peer.server
+	if cursor.Incarnation != s.incarnation || cursor.OfferedCount > s.unlogged.count || !stream.admitReplay(now, cursor.Index) {
 		s.Counters.Reconciliations++
 		if cursor = (wire.Cursor{Index: s.log.count}); !s.Tracker.HasRecovered() {
 			// The changes since the start do not wait for the offers.
 			cursor.Index = s.getRecentStart()
 		}
 	}
-	st.index, st.eagerIndex, st.offeredCount, st.replayEnd = cursor.Index, cursor.Index, cursor.OfferedCount, s.log.count
+	stream.index, stream.eagerIndex, stream.offeredCount, stream.replayEnd = cursor.Index, cursor.Index, cursor.OfferedCount, s.log.count
 }
 
 // validateCursor turns the changes that the log has lost into an offer of every tenant segment.
-func (p *Peer) validateCursor() {
-	if s, st := p.server, &p.stream; st.index < p.getOldestCursor() {
+func (stream *stream) validateCursor() {
+	if s := stream.peer.server; stream.index < stream.getOldestCursor() {
 		s.Counters.Overflows++
-		st.index, st.eagerIndex, st.offeredCount = s.log.count, s.log.count, 0
+		stream.index, stream.eagerIndex, stream.offeredCount = s.log.count, s.log.count, 0
 	}
 }
 
 // isEager reports whether the peer is sent entry without waiting for the relays.
-func (p *Peer) isEager(entry *change) bool {
+func (stream *stream) isEager(entry *change) bool {
+	p := stream.peer
 	if p.isReflector {
 		return entry.origin == nil
 	}
-	return !entry.isMeshOnly && (p.ImportsAll || p.subscriptions.contains(entry.ordinal) && !p.isFilteredOut(entry) || p.Racks.Contains(entry.address.Location()))
+	return !entry.isMeshOnly && (p.ImportsAll || p.subscriptions.contains(entry.ordinal) && !p.partial.isFilteredOut(entry) || p.Racks.Contains(entry.address.Location()))
 }
 
 // CountUnsent returns zero unless the peer is owed an eager change, and else an upper bound of their number.
@@ -56,7 +58,7 @@ func (p *Peer) CountUnsent() int {
 		return 0
 	}
 	log, st := &p.server.log, &p.stream
-	for p.validateCursor(); st.eagerIndex < log.count && !p.isEager(log.get(st.eagerIndex)); {
+	for p.stream.validateCursor(); st.eagerIndex < log.count && !p.stream.isEager(log.get(st.eagerIndex)); {
 		st.eagerIndex++
 	}
 	if !p.isReflector {
@@ -83,14 +85,14 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	}
 	s, st := p.server, &p.stream
 	if p.relays.isPending {
-		p.sendReceipts()
+		p.relays.sendReceipts()
 	}
-	if p.validateCursor(); !isLazyDue && p.isReflector && !p.NeedsRelays {
-		p.sendEagerChanges()
+	if p.stream.validateCursor(); !isLazyDue && p.isReflector && !p.NeedsRelays {
+		p.stream.sendEagerChanges()
 		return
 	}
 	if st.offeredCount == s.unlogged.count {
-		p.flushWithoutOffers()
+		p.stream.flushWithoutOffers()
 		return
 	}
 	if st.pendingSince == 0 {
@@ -103,24 +105,26 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.pendingSince) >= maxDelay
 	// A peer that the log has passed is offered everything at once, unless a burst that overloads the host goes on.
 	isRepairDue := st.offeredCount == 0 && (s.getBurstSlack() == 0 || !s.isInBurst(now))
-	if p.isReflector && !isRepairDue && now.Sub(st.pendingSince) < maxDelay && (!isDue || p.postponeOffers()) {
-		p.flushWithoutOffers()
-	} else if p.isOfferPremature() {
-		p.flush(isDue && !s.isLoading() && (s.unlogged.count > 1 || s.getRecentStart() > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
-	} else if p.flush(isDue || isRepairDue); !isStandby && !p.isReflector {
-		p.offerQuietSegments()
+	if p.isReflector && !isRepairDue && now.Sub(st.pendingSince) < maxDelay && (!isDue || p.relays.postponeOffers()) {
+		p.stream.flushWithoutOffers()
+	} else if p.stream.isOfferPremature() {
+		p.stream.flush(isDue && !s.isLoading() && (s.unlogged.count > 1 || s.getRecentStart() > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
+	} else if p.stream.flush(isDue || isRepairDue); !isStandby && !p.isReflector {
+		p.stream.offerQuietSegments()
 	}
 }
 
 // isOfferPremature reports whether the peer would compare its tables with partial ones.
-func (p *Peer) isOfferPremature() bool {
-	return p.server.IsRestoring() || !p.isReflector && !p.readiness.IsComplete && (!p.server.Tracker.HasRecovered() || p.server.isReadinessDue) && p.stream.offeredCount != p.server.unlogged.count
+func (stream *stream) isOfferPremature() bool {
+	p := stream.peer
+	return p.server.IsRestoring() || !p.isReflector && !p.readiness.IsComplete && (!p.server.Tracker.HasRecovered() || p.server.isReadinessDue) && stream.offeredCount != p.server.unlogged.count
 }
 
 // getProgress returns what the stream may state behind every change and offer, with the cursor that it has last stated.
-func (p *Peer) getProgress() wire.Progress {
+func (stream *stream) getProgress() wire.Progress {
+	p := stream.peer
 	r := &p.server.retention
-	progress := wire.Progress{Cursor: p.stream.stated.Cursor, Watermark: r.watermark, VerifiedAt: r.verifiedAt}
+	progress := wire.Progress{Cursor: stream.stated.Cursor, Watermark: r.watermark, VerifiedAt: r.verifiedAt}
 	if p.isReflector && !p.server.IsRestoring() {
 		progress.StoredAt, progress.HasHeardSwitches = r.storedAt, r.hasHeardSwitches
 	}
@@ -128,68 +132,72 @@ func (p *Peer) getProgress() wire.Progress {
 }
 
 // flushWithoutOffers lets a reflector's latest relays wait for its receipts, unless the stream has more to state than a cursor.
-func (p *Peer) flushWithoutOffers() {
-	if !p.isReflector || p.getProgress() != p.stream.stated || p.stream.statedGaps != p.server.retention.gaps {
-		p.flush(false)
+func (stream *stream) flushWithoutOffers() {
+	p := stream.peer
+	if !p.isReflector || stream.getProgress() != stream.stated || stream.statedGaps != p.server.retention.gaps {
+		stream.flush(false)
 		return
 	}
-	hasSent, end := p.sendEagerChanges(), p.getRelayEnd()
-	p.stateCursor(p.stream.stated, p.sendRelays(end) || hasSent, false)
-	p.requestReceipts()
+	hasSent, end := stream.sendEagerChanges(), p.relays.getRelayEnd()
+	stream.stateCursor(stream.stated, p.relays.sendRelays(end) || hasSent, false)
+	p.relays.requestReceipts()
 }
 
 // flush sends every logged change. With shouldOffer, or before a new VerifiedAt, it sends the offers too.
-func (p *Peer) flush(shouldOffer bool) {
-	s, st := p.server, &p.stream
-	p.validateCursor()
-	hasSent := p.sendEagerChanges()
-	hasSent = p.sendRelays(s.log.count) || hasSent
-	progress := p.getProgress()
-	isWithheld := !shouldOffer && p.isOfferPremature()
+func (stream *stream) flush(shouldOffer bool) {
+	p := stream.peer
+	s := p.server
+	stream.validateCursor()
+	hasSent := stream.sendEagerChanges()
+	hasSent = p.relays.sendRelays(s.log.count) || hasSent
+	progress := stream.getProgress()
+	isWithheld := !shouldOffer && stream.isOfferPremature()
 	if isWithheld {
-		progress.VerifiedAt = max(st.stated.VerifiedAt, progress.Watermark)
+		progress.VerifiedAt = max(stream.stated.VerifiedAt, progress.Watermark)
 	}
-	isDue := progress != st.stated || p.isReflector && !isWithheld && st.statedGaps != s.retention.gaps
-	if (shouldOffer || isDue && !isWithheld) && st.offeredCount != s.unlogged.count {
-		p.sendOffers(s.unlogged.count)
+	isDue := progress != stream.stated || p.isReflector && !isWithheld && stream.statedGaps != s.retention.gaps
+	if (shouldOffer || isDue && !isWithheld) && stream.offeredCount != s.unlogged.count {
+		stream.sendOffers(s.unlogged.count)
 		isDue = true
 	}
-	p.stateCursor(progress, hasSent, isDue)
+	stream.stateCursor(progress, hasSent, isDue)
 }
 
 // stateCursor sends progress with the current cursor. A cursor alone wakes the peer only if its last one would soon be invalid.
-func (p *Peer) stateCursor(progress wire.Progress, hasSent, isDue bool) {
-	s, st := p.server, &p.stream
-	lag := int(st.index - st.stated.Cursor.Index)
-	if isDue || st.stated.Cursor.Incarnation == 0 || hasSent && lag >= p.parameters.ProgressSpacing || lag > p.parameters.LogSize/8 {
-		if gaps := s.retention.gaps; gaps != st.statedGaps && progress.VerifiedAt == s.retention.verifiedAt {
-			st.statedGaps = gaps
+func (stream *stream) stateCursor(progress wire.Progress, hasSent, isDue bool) {
+	p := stream.peer
+	s := p.server
+	lag := int(stream.index - stream.stated.Cursor.Index)
+	if isDue || stream.stated.Cursor.Incarnation == 0 || hasSent && lag >= p.parameters.ProgressSpacing || lag > p.parameters.LogSize/8 {
+		if gaps := s.retention.gaps; gaps != stream.statedGaps && progress.VerifiedAt == s.retention.verifiedAt {
+			stream.statedGaps = gaps
 			p.transport.Send(&wire.Gaps{Gaps: gaps})
 		}
-		progress.Cursor = wire.Cursor{Incarnation: s.incarnation, Index: st.index, OfferedCount: st.offeredCount}
-		st.stated = progress
-		p.transport.Send(&st.stated)
+		progress.Cursor = wire.Cursor{Incarnation: s.incarnation, Index: stream.index, OfferedCount: stream.offeredCount}
+		stream.stated = progress
+		p.transport.Send(&stream.stated)
 	}
 }
 
 // stateWatermark precedes records or requests that rely on the current watermark.
-func (p *Peer) stateWatermark() {
-	if p.stream.stated.Watermark != p.server.retention.watermark {
-		p.flush(false)
+func (stream *stream) stateWatermark() {
+	if stream.stated.Watermark != stream.peer.server.retention.watermark {
+		stream.flush(false)
 	}
 }
 
 // sendEagerChanges numbers those for a reflector, unless a replay omits some.
-func (p *Peer) sendEagerChanges() (hasSent bool) {
-	s, st := p.server, &p.stream
-	isNumbered := p.isReflector && len(s.reflectors) > 1 && st.eagerIndex >= st.replayEnd
-	for s.output.reset(); st.eagerIndex < s.log.count; st.eagerIndex++ {
-		if entry := s.log.get(st.eagerIndex); p.isEager(entry) && p.isSendable(st.eagerIndex, entry) {
+func (stream *stream) sendEagerChanges() (hasSent bool) {
+	p := stream.peer
+	s := p.server
+	isNumbered := p.isReflector && len(s.reflectors) > 1 && stream.eagerIndex >= stream.replayEnd
+	for s.output.reset(); stream.eagerIndex < s.log.count; stream.eagerIndex++ {
+		if entry := s.log.get(stream.eagerIndex); stream.isEager(entry) && stream.isSendable(stream.eagerIndex, entry) {
 			s.output.add(entry)
 		}
 	}
 	if !p.isReflector {
-		st.index = st.eagerIndex
+		stream.index = stream.eagerIndex
 	}
 	if count := len(s.output.addresses.Records); isNumbered && count > 0 {
 		s.output.numbering = wire.Numbering{First: s.ownCount - uint64(count), Count: uint32(count)}
@@ -198,8 +206,8 @@ func (p *Peer) sendEagerChanges() (hasSent bool) {
 	return s.output.send(p.transport)
 }
 
-func (p *Peer) isSendable(index uint64, entry *change) bool {
-	return index >= p.stream.replayEnd || p.server.isCurrent(entry)
+func (stream *stream) isSendable(index uint64, entry *change) bool {
+	return index >= stream.replayEnd || stream.peer.server.isCurrent(entry)
 }
 
 // changeBatch holds the messages of one flush.
@@ -242,21 +250,22 @@ func (s *Server) isCurrent(entry *change) bool {
 
 // sendOffers offers the tenant segments whose last unlogged change is at most endCount. It also offers a switch its
 // empty ones, so that it finds what this table lacks.
-func (p *Peer) sendOffers(endCount uint64) {
-	s, st := p.server, &p.stream
+func (stream *stream) sendOffers(endCount uint64) {
+	p := stream.peer
+	s := p.server
 	var offer wire.Offer
-	hasReceipts := p.isReflector && p.countMissingChanges() == 0
+	hasReceipts := p.isReflector && p.relays.countMissingChanges() == 0
 	for ordinal, segment := range s.byOrdinal {
 		isImported := p.subscriptions.contains(uint32(ordinal)) || (p.isReflector || p.ImportsAll) && segment != nil && !segment.IsEmpty()
 		if hasReceipts && isImported {
-			isImported = segment.unnumberedCount > st.offeredCount
+			isImported = segment.unnumberedCount > stream.offeredCount
 		}
-		if isImported && (st.offeredCount == 0 || segment.unloggedCount > st.offeredCount) && segment.unloggedCount <= endCount {
+		if isImported && (stream.offeredCount == 0 || segment.unloggedCount > stream.offeredCount) && segment.unloggedCount <= endCount {
 			offer.Segments = append(offer.Segments, segment.summarize())
 		}
 	}
-	if st.offeredCount = endCount; endCount == s.unlogged.count {
-		st.pendingSince = 0
+	if stream.offeredCount = endCount; endCount == s.unlogged.count {
+		stream.pendingSince = 0
 	}
 	if len(offer.Segments) > 0 {
 		p.transport.Send(&offer)
@@ -269,9 +278,9 @@ func (p *Peer) sendOffers(endCount uint64) {
 // SendRecords sends the current records of keys. The result is valid until the next call of the Server.
 func (p *Peer) SendRecords(keys []fabric.Key) []fabric.Address {
 	s := p.server
-	if p.stateWatermark(); p.isReflector && p.CountUnsent() > 0 {
+	if p.stream.stateWatermark(); p.isReflector && p.CountUnsent() > 0 {
 		// A change that arrives first without its number is relayed to every reflector.
-		p.sendEagerChanges()
+		p.stream.sendEagerChanges()
 	}
 	s.output.reset()
 	for _, key := range keys {
@@ -285,20 +294,20 @@ func (p *Peer) SendRecords(keys []fabric.Key) []fabric.Address {
 
 // SendMarker implements readiness.Channel.
 func (p *Peer) SendMarker(marker *wire.Marker) {
-	if p.stateWatermark(); !p.isReflector {
+	if p.stream.stateWatermark(); !p.isReflector {
 		// The switch need not return what it is sent first.
-		p.flush(false)
+		p.stream.flush(false)
 		p.updateCopyEpoch()
 		marker.NeedsRoutes = p.server.NeedsRoutes()
 	} else {
-		p.sendReceipts()
+		p.relays.sendReceipts()
 	}
 	p.transport.Send(marker)
 }
 
 // AcknowledgeMarker implements readiness.Channel.
 func (p *Peer) AcknowledgeMarker(acknowledgement *wire.MarkerAck, scope []fabric.VNI) {
-	if p.flush(scope == nil); scope != nil {
+	if p.stream.flush(scope == nil); scope != nil {
 		p.offerScope(scope)
 	}
 	p.transport.Send(acknowledgement)
@@ -347,7 +356,7 @@ func (p *Peer) updateReadiness(budget *int) {
 		return
 	}
 	if p.readiness.IsComplete = false; isComplete {
-		p.flush(true)
+		p.stream.flush(true)
 		p.session.SendRackSegments()
 	}
 	p.readiness.IsComplete, p.readiness.IsProvisional, p.readiness.Unreached = isComplete, isProvisional, unreached
@@ -368,7 +377,7 @@ func (p *Peer) selectRequests() *[]transfer {
 
 // CountRequests returns the number of requests of the highest priority that can be answered now.
 func (p *Peer) CountRequests(now fabric.Instant) int {
-	if p.server.IsRestoring() || p.isComparisonPremature() || p.burstAt != 0 && p.isBursting(now) {
+	if p.server.IsRestoring() || p.partial.isComparisonPremature() || p.burstAt != 0 && p.isBursting(now) {
 		return 0
 	}
 	return len(*p.selectRequests())
@@ -383,7 +392,7 @@ func (p *Peer) HasRequests() bool { return p.countTransfers() > 0 }
 // SendAnswers sends about one UPDATE, and returns its cost in records.
 func (p *Peer) SendAnswers() (cost int) {
 	queue := p.selectRequests()
-	if cost = p.sendPartialAnswers(queue); cost > 0 {
+	if cost = p.partial.sendPartialAnswers(queue); cost > 0 {
 		return cost
 	}
 	return p.sendAnswerChunk(queue)
@@ -392,7 +401,7 @@ func (p *Peer) SendAnswers() (cost int) {
 func (p *Peer) sendAnswerChunk(queue *[]transfer) (cost int) {
 	s := p.server
 	// The peer compares its table with the digest after each answer.
-	p.flush(false)
+	p.stream.flush(false)
 	addressCount, cost := p.sendChunk(queue, &s.chunk, func(vni fabric.VNI) answerSource {
 		if segment := s.segments.Get(vni); segment != nil {
 			return answerSource{segment: &segment.Table, changes: s.log.listChanges(segment)}

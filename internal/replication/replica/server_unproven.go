@@ -42,7 +42,7 @@ func (set unprovenRecords) listSorted() (entries []unprovenRecord) {
 // recordUnproven must precede the next flush of the log. It passes the new entries on to the switches, and with
 // includesMesh to every reflector.
 func (s *Server) recordUnproven(entries []unprovenRecord, includesMesh bool) {
-	if len(entries) == 0 || s.hasMeshHeardSwitches() {
+	if len(entries) == 0 || s.retention.hasMeshHeardSwitches() {
 		return
 	}
 	entries = slices.DeleteFunc(entries, func(entry unprovenRecord) bool { return !s.unproven.add(entry) })

@@ -24,6 +24,7 @@ const (
 
 // unverifiedRecords holds the records that await a decision. They are in no table of this reflector.
 type unverifiedRecords struct {
+	server  *Server
 	byKey   map[unverifiedKey]*suspicion
 	hasRack map[fabric.RackID]bool
 	// queue has each value of byKey, and decided ones until the next pass.
@@ -37,6 +38,8 @@ type unverifiedRecords struct {
 	postponedCount int
 	// hasOwnRecords means that some suspect was in the table or on the disk.
 	hasOwnRecords bool
+	// denied holds the unverified records that their racks have denied, until releaseDenials.
+	denied map[unverifiedKey]*suspicion
 }
 
 // suspicion is the state of one unverified record.
@@ -80,42 +83,42 @@ func (s *Server) ListAwaitedRacks() []fabric.RackID {
 }
 
 // add returns the suspicion of the latest claim under the key of record.
-func (set *unverifiedRecords) add(record unverifiedRecord, origin wire.Origin, source *Peer) *suspicion {
-	if set.byKey == nil {
-		set.byKey, set.hasRack = map[unverifiedKey]*suspicion{}, map[fabric.RackID]bool{}
+func (unverified *unverifiedRecords) add(record unverifiedRecord, origin wire.Origin, source *Peer) *suspicion {
+	if unverified.byKey == nil {
+		unverified.byKey, unverified.hasRack = map[unverifiedKey]*suspicion{}, map[fabric.RackID]bool{}
 	}
-	set.hasRack[record.getRack()] = true
-	known := set.byKey[record.getKey()]
+	unverified.hasRack[record.getRack()] = true
+	known := unverified.byKey[record.getKey()]
 	if known == nil {
 		known = &suspicion{}
-		set.byKey[record.getKey()], set.queue = known, append(set.queue, known)
+		unverified.byKey[record.getKey()], unverified.queue = known, append(unverified.queue, known)
 	}
 	if known.record == nil || record.getClaimTime() > known.record.getClaimTime() {
-		set.setPostponed(known, false)
+		unverified.setPostponed(known, false)
 		*known = suspicion{record: record, origin: origin, source: source, holders: known.holders}
 	}
 	return known
 }
 
-func (set *unverifiedRecords) setPostponed(known *suspicion, isPostponed bool) {
+func (unverified *unverifiedRecords) setPostponed(known *suspicion, isPostponed bool) {
 	if isPostponed && !known.isPostponed {
-		set.postponedCount++
+		unverified.postponedCount++
 	} else if !isPostponed && known.isPostponed {
-		set.postponedCount--
+		unverified.postponedCount--
 	}
 	known.isPostponed = isPostponed
 }
 
-func (set *unverifiedRecords) remove(known *suspicion) {
-	set.setPostponed(known, false)
-	delete(set.byKey, known.record.getKey())
+func (unverified *unverifiedRecords) remove(known *suspicion) {
+	unverified.setPostponed(known, false)
+	delete(unverified.byKey, known.record.getKey())
 }
 
 // addOwnUnverifiedRecord follows the removal of record from the table, or from what the disk has supplied.
-func (s *Server) addOwnUnverifiedRecord(record unverifiedRecord) {
-	s.unverifiedRecords.add(record, s.restore.origin, nil)
+func (unverified *unverifiedRecords) addOwnUnverifiedRecord(record unverifiedRecord) {
+	unverified.add(record, unverified.server.restore.origin, nil)
 	// The racks have not been asked about the records that the table had.
-	s.unverifiedRecords.hasOwnRecords, s.racks = true, nil
+	unverified.hasOwnRecords, unverified.server.racks = true, nil
 }
 
 // judgeUnverifiedRecords answers the switch p, which has missed a collection.
@@ -124,12 +127,12 @@ func (p *Peer) judgeUnverifiedRecords(now fabric.Instant, message *wire.Unverifi
 	for record := range listUnverifiedRecords(&message.Records) {
 		key := record.getKey()
 		segment := s.GetTable(key.VNI)
-		relation, denied := record.compareWith(segment), s.denied[key]
+		relation, denied := record.compareWith(segment), s.unverifiedRecords.denied[key]
 		switch {
 		case p.session == nil || relation.isCurrent():
-		case s.getHistory().provesWithdrawal(segment, record, message.Held):
+		case s.retention.getHistory().provesWithdrawal(segment, record, message.Held):
 			record.appendTo(&p.denial.Records)
-			s.applyDenial(now, record)
+			s.unverifiedRecords.applyDenial(now, record)
 		case relation == relationAbsent && denied != nil && denied.record.getClaimTime() >= record.getClaimTime():
 			// Each round gets the unverified records again, and would wait for the rack again.
 			denied.addHolder(p)
@@ -146,11 +149,11 @@ func (p *Peer) judgeUnverifiedRecords(now fabric.Instant, message *wire.Unverifi
 		default:
 			known := s.unverifiedRecords.add(record, wire.Origin{Held: message.Held}, p)
 			if known.addHolder(p); known.record == record {
-				known.mayBeStale = !p.Racks.Contains(record.getRack()) && s.precedesLoss(known.origin, record)
+				known.mayBeStale = !p.Racks.Contains(record.getRack()) && s.unverifiedRecords.precedesLoss(known.origin, record)
 			}
 		}
 	}
-	s.sendDenials()
+	s.unverifiedRecords.sendDenials()
 }
 
 // postponeCopy reports whether a copy from the switch p becomes an unverified record, because it is below Peer.getUnknownWatermark. A switch of
@@ -172,7 +175,7 @@ func (p *Peer) getUnknownWatermark(now fabric.Instant, isCopy bool) fabric.Times
 	if p.isReflector || !isCopy || p.watermark == 0 || !p.server.IsWhole() {
 		return 0
 	}
-	return p.server.getUnknownWatermark(now)
+	return p.server.retention.getUnknownWatermark(now)
 }
 
 func (known *suspicion) addHolder(p *Peer) {
@@ -186,19 +189,19 @@ func (p *Peer) answerInquiry(message *wire.UnverifiedRecords) {
 	s := p.server
 	var undecided []unverifiedRecord
 	for record := range listUnverifiedRecords(&message.Records) {
-		if s.getHistory().provesWithdrawal(s.GetTable(record.getKey().VNI), record, message.Held) || s.hasRackDenied(record, message.Origin) {
+		if s.retention.getHistory().provesWithdrawal(s.GetTable(record.getKey().VNI), record, message.Held) || s.unverifiedRecords.hasRackDenied(record, message.Origin) {
 			record.appendTo(&p.denial.Records)
 		} else {
 			undecided = append(undecided, record)
 		}
 	}
-	s.sendDenials()
-	s.sendInquiry(undecided, message.Origin, false)
+	s.unverifiedRecords.sendDenials()
+	s.unverifiedRecords.sendInquiry(undecided, message.Origin, false)
 }
 
 // sendInquiry asks the switches that have the racks of records or import their tenant segments, and with includesMesh every reflector.
-func (s *Server) sendInquiry(records []unverifiedRecord, origin wire.Origin, includesMesh bool) {
-	for _, p := range s.peers {
+func (unverified *unverifiedRecords) sendInquiry(records []unverifiedRecord, origin wire.Origin, includesMesh bool) {
+	for _, p := range unverified.server.peers {
 		if !p.isIntroduced || p.isReflector && !includesMesh {
 			continue
 		}
@@ -224,11 +227,11 @@ func (p *Peer) mayJudge(record unverifiedRecord) bool {
 func (p *Peer) receiveDenial(now fabric.Instant, message *wire.Denial) {
 	s := p.server
 	for record := range listUnverifiedRecords(&message.Records) {
-		s.applyDenial(now, record)
+		s.unverifiedRecords.applyDenial(now, record)
 		s.withdrawUnproven(now, record)
 	}
 	p.relayToMesh(message)
-	s.sendDenials()
+	s.unverifiedRecords.sendDenials()
 }
 
 // relayToMesh sends message to every reflector, if p is a switch.
@@ -241,52 +244,52 @@ func (p *Peer) relayToMesh(message wire.Message) {
 }
 
 // applyDenial ends the suspicion of denied, or of an earlier claim, and queues the decision for its holders.
-func (s *Server) applyDenial(now fabric.Instant, denied unverifiedRecord) {
-	known := s.unverifiedRecords.byKey[denied.getKey()]
+func (unverified *unverifiedRecords) applyDenial(now fabric.Instant, denied unverifiedRecord) {
+	known := unverified.byKey[denied.getKey()]
 	if known == nil || known.record.getClaimTime() > denied.getClaimTime() {
 		return
 	}
-	s.unverifiedRecords.remove(known)
-	s.informHolders(now, known)
+	unverified.remove(known)
+	unverified.informHolders(now, known)
 }
 
-func (s *Server) deferDenial(known *suspicion) {
+func (unverified *unverifiedRecords) deferDenial(known *suspicion) {
 	if len(known.holders) == 0 && !known.isHolderCurrent {
 		return
 	}
-	if s.denied == nil {
-		s.denied = map[unverifiedKey]*suspicion{}
+	if unverified.denied == nil {
+		unverified.denied = map[unverifiedKey]*suspicion{}
 	}
-	if earlier := s.denied[known.record.getKey()]; earlier != nil {
+	if earlier := unverified.denied[known.record.getKey()]; earlier != nil {
 		for _, p := range earlier.holders {
 			known.addHolder(p)
 		}
 	}
-	s.denied[known.record.getKey()] = known
+	unverified.denied[known.record.getKey()] = known
 }
 
 // releaseDenials ends the suspicions that a rack has denied, once every switch is heard. The VM may have moved, and until
 // then a holder would take the removal for its deletion.
-func (s *Server) releaseDenials(now fabric.Instant) {
-	if len(s.denied) == 0 || !s.hasMeshHeardSwitches() {
+func (unverified *unverifiedRecords) releaseDenials(now fabric.Instant) {
+	if len(unverified.denied) == 0 || !unverified.server.retention.hasMeshHeardSwitches() {
 		return
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(s.denied), unverifiedKey.compare) {
-		s.informHolders(now, s.denied[key])
+	for _, key := range slices.SortedFunc(maps.Keys(unverified.denied), unverifiedKey.compare) {
+		unverified.informHolders(now, unverified.denied[key])
 	}
-	s.denied = nil
-	s.sendDenials()
+	unverified.denied = nil
+	unverified.sendDenials()
 }
 
 // informHolders queues the Denial of known. A rack also denies a VM that has left without a withdrawal, so a tombstone keeps
 // a current table from bringing the record back.
-func (s *Server) informHolders(now fabric.Instant, known *suspicion) {
-	relation := known.record.compareWith(s.GetTable(known.record.getKey().VNI))
+func (unverified *unverifiedRecords) informHolders(now fabric.Instant, known *suspicion) {
+	relation := known.record.compareWith(unverified.server.GetTable(known.record.getKey().VNI))
 	if relation == relationHeld {
 		return
 	}
 	if relation == relationAbsent && (known.isHolderCurrent || len(known.holders) > 0) {
-		known.record.withdraw(now, s)
+		known.record.withdraw(now, unverified.server)
 	}
 	for _, p := range known.holders {
 		if p.isIntroduced {
@@ -295,8 +298,8 @@ func (s *Server) informHolders(now fabric.Instant, known *suspicion) {
 	}
 }
 
-func (s *Server) sendDenials() {
-	for _, p := range s.peers {
+func (unverified *unverifiedRecords) sendDenials() {
+	for _, p := range unverified.server.peers {
 		if !p.denial.IsEmpty() {
 			p.transport.Send(&p.denial)
 			p.denial = wire.Denial{}
@@ -305,58 +308,60 @@ func (s *Server) sendDenials() {
 }
 
 // reviewUnverifiedRecords runs one step of a pass, and reports whether another is due.
-func (s *Server) reviewUnverifiedRecords(now fabric.Instant) (hasWork bool) {
-	if s.releaseDenials(now); s.unproven != nil && s.hasMeshHeardSwitches() {
+func (unverified *unverifiedRecords) reviewUnverifiedRecords(now fabric.Instant) (hasWork bool) {
+	s := unverified.server
+	if unverified.releaseDenials(now); s.unproven != nil && s.retention.hasMeshHeardSwitches() {
 		s.unproven = nil
 	}
-	set, interval := &s.unverifiedRecords, reviewInterval+time.Duration(len(s.unverifiedRecords.queue))*reviewDelay
+	interval := reviewInterval + time.Duration(len(unverified.queue))*reviewDelay
 	if !s.HasUnverifiedRecords() {
-		s.isReadinessDue, set.hasOwnRecords, interval = s.isReadinessDue || set.hasOwnRecords, false, idleReviewInterval
-		if clear(set.hasRack); len(set.byKey) == 0 {
-			*set, s.isReadinessDue = unverifiedRecords{reviewedAt: set.reviewedAt}, s.isReadinessDue || set.byKey != nil
+		s.isReadinessDue, unverified.hasOwnRecords, interval = s.isReadinessDue || unverified.hasOwnRecords, false, idleReviewInterval
+		if clear(unverified.hasRack); len(unverified.byKey) == 0 {
+			*unverified, s.isReadinessDue = unverifiedRecords{server: s, reviewedAt: unverified.reviewedAt, denied: unverified.denied}, s.isReadinessDue || unverified.byKey != nil
 		}
 	}
-	if set.unreviewedCount == 0 && now.Sub(set.reviewedAt) < interval {
+	if unverified.unreviewedCount == 0 && now.Sub(unverified.reviewedAt) < interval {
 		return false
 	}
 	// Any source may have the record, or the evidence.
 	isFlushed := s.Tracker.HasFlushedSources()
-	if set.reviewedAt = now; set.unreviewedCount == 0 {
+	if unverified.reviewedAt = now; unverified.unreviewedCount == 0 {
 		s.racks = s.racks.update(now, s.host.ListLinkedRacks(), isFlushed)
-		set.unreviewedCount, set.inquiryCount = len(set.queue), maxInquiryCount/(1+len(s.reflectors))
+		unverified.unreviewedCount, unverified.inquiryCount = len(unverified.queue), maxInquiryCount/(1+len(s.reflectors))
 	}
-	if len(set.byKey) == 0 {
+	if len(unverified.byKey) == 0 {
 		return false
 	}
 	var inquiry []unverifiedRecord
 	var origin wire.Origin
 	returnedAt := s.Tracker.GetReturnTime()
-	for budget := s.config.Parameters.CollectionBudget; set.unreviewedCount > 0 && budget > 0; budget -= segmentCost {
-		known := set.queue[0]
-		set.queue, set.unreviewedCount = set.queue[1:], set.unreviewedCount-1
-		if set.byKey[known.record.getKey()] != known || s.applyDecision(now, returnedAt, known) {
+	for budget := s.config.Parameters.CollectionBudget; unverified.unreviewedCount > 0 && budget > 0; budget -= segmentCost {
+		known := unverified.queue[0]
+		unverified.queue, unverified.unreviewedCount = unverified.queue[1:], unverified.unreviewedCount-1
+		if unverified.byKey[known.record.getKey()] != known || unverified.applyDecision(now, returnedAt, known) {
 			continue
 		}
-		set.queue = append(set.queue, known)
-		if known.hasReachedAll || set.inquiryCount == 0 || (!isFlushed || known.isPostponed) && now.Sub(known.repeatedAt) < inquiryTime/2 {
+		unverified.queue = append(unverified.queue, known)
+		if known.hasReachedAll || unverified.inquiryCount == 0 || (!isFlushed || known.isPostponed) && now.Sub(known.repeatedAt) < inquiryTime/2 {
 			continue
 		}
 		if known.origin != origin {
-			s.sendInquiry(inquiry, origin, true)
+			unverified.sendInquiry(inquiry, origin, true)
 			inquiry, origin = nil, known.origin
 		}
-		inquiry, set.inquiryCount = append(inquiry, known.record), set.inquiryCount-1
+		inquiry, unverified.inquiryCount = append(inquiry, known.record), unverified.inquiryCount-1
 		known.askedAt, known.repeatedAt, known.hasReachedAll = cmp.Or(known.askedAt, now), now, isFlushed
 	}
-	s.sendInquiry(inquiry, origin, true)
-	s.recordUnproven(set.merged, true)
-	set.merged = nil
-	s.sendDenials()
-	return set.unreviewedCount > 0 || !s.HasUnverifiedRecords() && len(set.hasRack) > 0
+	unverified.sendInquiry(inquiry, origin, true)
+	s.recordUnproven(unverified.merged, true)
+	unverified.merged = nil
+	unverified.sendDenials()
+	return unverified.unreviewedCount > 0 || !s.HasUnverifiedRecords() && len(unverified.hasRack) > 0
 }
 
 // applyDecision reports whether known is decided. returnedAt is from recovery.Tracker.GetReturnTime.
-func (s *Server) applyDecision(now, returnedAt fabric.Instant, known *suspicion) (isDecided bool) {
+func (unverified *unverifiedRecords) applyDecision(now, returnedAt fabric.Instant, known *suspicion) (isDecided bool) {
+	s := unverified.server
 	record := known.record
 	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
 	relation := record.compareWith(segment)
@@ -364,25 +369,25 @@ func (s *Server) applyDecision(now, returnedAt fabric.Instant, known *suspicion)
 	isAnswered := known.hasReachedAll && now.Sub(known.repeatedAt) >= inquiryTime
 	switch {
 	case relation == relationHeld || relation == relationSuccessor:
-	case s.getHistory().provesWithdrawal(segment, record, known.origin.Held) || record.isAnnounced() && s.host.IsRackRetired(record.getRack()):
-		s.applyDenial(now, record)
+	case s.retention.getHistory().provesWithdrawal(segment, record, known.origin.Held) || record.isAnnounced() && s.host.IsRackRetired(record.getRack()):
+		unverified.applyDenial(now, record)
 		return true
-	case s.hasRackDenied(record, known.origin) || isAnswerable && isAnswered && rack.answeredAt >= known.askedAt.Add(denialTime),
+	case unverified.hasRackDenied(record, known.origin) || isAnswerable && isAnswered && rack.answeredAt >= known.askedAt.Add(denialTime),
 		known.isDeniedByRack && rack.dueAt == 0 && isAnswered:
-		s.unverifiedRecords.remove(known)
-		s.deferDenial(known)
+		unverified.remove(known)
+		unverified.deferDenial(known)
 		return true
 	case isAnswerable:
 		return false
-	case known.mayBeStale && !s.hasMeshHeardSwitches() && (isAnswered || known.isPostponed):
+	case known.mayBeStale && !s.retention.hasMeshHeardSwitches() && (isAnswered || known.isPostponed):
 		// An absent switch may have seen the deletion. The holder keeps the record meanwhile.
-		s.unverifiedRecords.setPostponed(known, true)
+		unverified.setPostponed(known, true)
 		known.hasReachedAll = false
 		return false
 	case known.isPostponed:
 		// The last switch has not been asked yet.
-		s.unverifiedRecords.setPostponed(known, false)
-		s.unverifiedRecords.hasRack[record.getRack()], known.hasReachedAll = true, false
+		unverified.setPostponed(known, false)
+		unverified.hasRack[record.getRack()], known.hasReachedAll = true, false
 		return false
 	case !isAnswered:
 		return false
@@ -391,15 +396,16 @@ func (s *Server) applyDecision(now, returnedAt fabric.Instant, known *suspicion)
 		known.hasReachedAll = returnedAt == fabric.Never
 		return false
 	default:
-		s.unverifiedRecords.merged = append(s.unverifiedRecords.merged, unprovenRecord{record, known.origin})
+		unverified.merged = append(unverified.merged, unprovenRecord{record, known.origin})
 	}
-	s.unverifiedRecords.remove(known)
+	unverified.remove(known)
 	record.mergeInto(now, s, known.source)
 	return true
 }
 
 // precedesLoss reports whether the holder of record had been away for a retention when the reflectors lost their tables.
-func (s *Server) precedesLoss(origin wire.Origin, record unverifiedRecord) bool {
+func (unverified *unverifiedRecords) precedesLoss(origin wire.Origin, record unverifiedRecord) bool {
+	s := unverified.server
 	heldAt, lostAt := max(origin.Held.Start, origin.Held.End, record.getClaimTime()), s.host.ReadClock(s.retention.startedAt)
 	for gap := range s.retention.gaps.All() {
 		if gap.Start < heldAt && heldAt <= gap.End {
@@ -410,7 +416,8 @@ func (s *Server) precedesLoss(origin wire.Origin, record unverifiedRecord) bool 
 }
 
 // hasRackDenied reports whether the rack of record has had a link since that was held, and has none now.
-func (s *Server) hasRackDenied(record unverifiedRecord, origin wire.Origin) bool {
+func (unverified *unverifiedRecords) hasRackDenied(record unverifiedRecord, origin wire.Origin) bool {
+	s := unverified.server
 	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
 	return rack.dueAt == 0 && rack.answeredAt != 0 && record.compareWith(segment) == relationAbsent && isDeniedAt(s.host.ReadClock(rack.answeredAt), record, origin)
 }
