@@ -14,19 +14,6 @@ type lifecycle struct{ host *Host }
 // A port can outlive its guest's location epoch, and precede it. So only the guest's own frames, or the orchestrator's
 // word, make a rack take an address from another.
 
-// activity tells whether a hosted VM sends, receives and is announced.
-type activity uint8
-
-const (
-	activityActive activity = iota
-	// activityPrepared is the destination of a migration, until ActivateVM or a frame for which isActivatedBy holds.
-	activityPrepared
-	// activitySuperseded has lost its address to another rack, until its guest sends another frame.
-	activitySuperseded
-	// activityFailed has lost its device.
-	activityFailed
-)
-
 const (
 	// announcementPeriod covers the RARP frames with which a hypervisor announces one migration.
 	announcementPeriod = time.Second
@@ -49,7 +36,7 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 		return err
 	}
 	switch rack.vms.entries[index].activity {
-	case activityFailed:
+	case activityFailed, activityFailedInactive:
 		return wrapVMError(id, key, ErrFailedVM)
 	case activityPrepared, activitySuperseded:
 		host.lifecycle.beginLocationEpoch(now, now, rack, index)
@@ -91,14 +78,17 @@ func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 		port.device = nil
 	}
 	// The device of a VM that has migrated away goes with its hypervisor process.
-	entry := &rack.vms.entries[index]
-	entry.hasLeft = entry.hasLeft || entry.activity != activityActive
-	rack.deactivate(entry, activityFailed)
+	if entry := &rack.vms.entries[index]; entry.activity == activityActive {
+		rack.deactivate(entry, activityFailed)
+	} else {
+		rack.deactivate(entry, activityFailedInactive)
+	}
 }
 
 func (rack *rack) deactivate(entry *vm, reason activity) {
 	entry.activity, entry.announcement, entry.senderIP = reason, 0, 0
-	entry.isAccepted, entry.claim = false, claimOrdinary
+	entry.claim = claimOrdinary
+	entry.lowerAcceptance(acceptanceOutdated)
 	rack.migrations.forgetExpired(entry.key)
 	rack.vms.setPending(entry, false)
 	rack.discardAnnouncements(entry.key)
@@ -122,13 +112,14 @@ func (lifecycle *lifecycle) activate(now fabric.Instant, rack *rack, index slot)
 		entry.beginClaim(claimReclaiming, lifecycle.host.readFabricTime(now, rack))
 	case activityPrepared:
 		lifecycle.host.announcer.numberLocationEpoch(now, rack, entry)
-	case activityActive, activityFailed:
+	case activityActive, activityFailed, activityFailedInactive:
 	}
-	entry.activity, entry.isAccepted, entry.isRestored = activityActive, false, false
-	entry.isLocationEpochRestored, entry.awaitsNotice = false, false
+	entry.activity, entry.provenance = activityActive, provenanceLocal
+	entry.lowerAcceptance(acceptanceOutdated)
+	entry.endContest()
 	delete(rack.vms.idleTimes.byKey, entry.key)
 	rack.recordArrival(now, entry)
-	rack.startTimer(now, index, true)
+	rack.startTimer(now, index, timerUrgent)
 	if port := rack.ports.byKey[entry.key]; port != nil {
 		if owner = port.key; owner == entry.key && previous != activityActive {
 			port.migratedAt = now
@@ -144,7 +135,7 @@ func (lifecycle *lifecycle) activate(now fabric.Instant, rack *rack, index slot)
 func (lifecycle *lifecycle) beginLocationEpoch(now, seenAt fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	entry.presentAt, entry.seenAt, entry.isMigration = now, seenAt.Add(minPortLocationEpoch), entry.isMigration || entry.activity != activityActive
-	entry.isLocationEpochKnown = false
+	entry.locationEpoch = locationEpochNew
 	lifecycle.announceGuest(now, rack, index)
 }
 
@@ -162,7 +153,7 @@ func (lifecycle *lifecycle) announceGuest(now fabric.Instant, rack *rack, index 
 // isActivatedBy reports whether frame shows that the guest of a prepared VM has arrived. The guest of a restored one
 // may have sent its RARP while no process read the device.
 func (entry *vm) isActivatedBy(frame []byte) bool {
-	return IsArrivalFrame(frame, entry.key.MAC, entry.isRestored)
+	return IsArrivalFrame(frame, entry.key.MAC, entry.provenance == provenanceRestored)
 }
 
 // IsArrivalFrame reports whether frame shows that the guest with mac runs at a prepared port. With mayHaveMissedRARP, other frames than RARP do.
@@ -182,7 +173,7 @@ func (host *Host) ReplacePort(id fabric.RackID, key fabric.Key, device Port) {
 func (lifecycle *lifecycle) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) *vm {
 	index, entry := rack.vms.findHosted(port.key)
 	mac, isRARP := packet.GetSource(frame), packet.GetEtherType(frame) == packet.EtherTypeRARP
-	if entry.activity == activityFailed || entry.activity == activityPrepared && !entry.isActivatedBy(frame) {
+	if entry.activity.isFailed() || entry.activity == activityPrepared && !entry.isActivatedBy(frame) {
 		lifecycle.host.counters.PortInactive++
 		return nil
 	}
@@ -205,7 +196,7 @@ func (lifecycle *lifecycle) admitPortFrame(now, sentAfter fabric.Instant, rack *
 		return nil
 	case entry.seenAt == 0 && !entry.isResumed || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
 		lifecycle.beginLocationEpoch(now, sentAfter, rack, index)
-	case entry.seenAt == 0 && entry.isAccepted:
+	case entry.seenAt == 0 && entry.isAccepted():
 		// The switches have confirmed the location epoch since the restart, so it remains durable.
 		if port.key == entry.key {
 			lifecycle.host.prober.announceVirtualMACs(now, rack, port)

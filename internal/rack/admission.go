@@ -20,7 +20,7 @@ func (host *Host) QueryAdmission(now fabric.Instant, id fabric.RackID, key fabri
 	}
 	query := packet.Announcement{Key: key, IsQuery: true}
 	switch entry := &rack.vms.entries[index]; {
-	case !entry.isManaged || entry.isAccepted:
+	case !entry.isManaged || entry.isAccepted():
 	case entry.activity == activityPrepared && entry.sequence != 0:
 		// Its activation will add a revision.
 		query.Revision = host.readFabricTime(now, rack)

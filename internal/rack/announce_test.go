@@ -407,7 +407,7 @@ func TestArrivalJustBeforeAnOutageIsNotPaced(t *testing.T) {
 	rack := f.host.racksByID[testRack]
 	rack.detachedAt = f.Now.Add(time.Millisecond)
 	f.RunFor(2 * time.Second)
-	if rack.restartAnnouncements(f.Now); !rack.vms.entries[rack.vms.byKey[getKey(arrived)]].isUrgent {
+	if rack.restartAnnouncements(f.Now); rack.vms.entries[rack.vms.byKey[getKey(arrived)]].timerClass == timerBulk {
 		t.Error("the VM waits for the bulk announcements")
 	}
 }

@@ -31,7 +31,7 @@ func (host *Host) getLocationEpochRevision(now fabric.Instant, rack *rack, entry
 		return host.getFirstRevision(now, rack, entry.sequence)
 	}
 	margin := maxSequenceSkew
-	if !entry.isRestored {
+	if entry.provenance != provenanceRestored {
 		margin = min(margin, now.Sub(entry.arrivedAt))
 	}
 	return host.readFabricTime(now, rack).Add(-margin)
@@ -55,13 +55,13 @@ func (announcer *announcer) numberLocationEpoch(now fabric.Instant, rack *rack, 
 func (entry *vm) followsLocationEpochOf(winner *fabric.Address) bool {
 	// A revision that stepAbove has derived from a number dates nothing.
 	isDated := winner.Revision != 0 && time.Duration(fabric.Sequence(winner.Revision)-winner.Sequence).Abs() > maxSequenceSkew
-	return entry.isLocationEpochRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.restoredRevision
+	return entry.isLocationEpochRestored() && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.restoredRevision
 }
 
 // hasMadeClaim reports whether winner, a version of the VM's own rack, dates the claim that entry continues. An earlier process
 // has then adopted its number, and has ended before that was saved.
 func (entry *vm) hasMadeClaim(winner *fabric.Address) bool {
-	return entry.isLocationEpochRestored && winner.Revision != 0 && time.Duration(winner.Revision-entry.getClaimTime()).Abs() <= maxSequenceSkew
+	return entry.isLocationEpochRestored() && winner.Revision != 0 && time.Duration(winner.Revision-entry.getClaimTime()).Abs() <= maxSequenceSkew
 }
 
 // wasConfirmedAfter reports whether ack names another rack's tombstone with the number of entry, and ActivateVM has followed that claim.
@@ -80,7 +80,7 @@ func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 
 func (entry *vm) getLocationEpochTimes() LocationEpochTimes {
 	times := LocationEpochTimes{ConfirmedAt: entry.confirmedAt, AbortedSequence: entry.abortedSequence}
-	if entry.isManaged && !entry.hasPort && entry.isLocationEpochRestored && entry.restoredRevision != entry.revision {
+	if entry.isManaged && !entry.hasPort && entry.isLocationEpochRestored() && entry.restoredRevision != entry.revision {
 		// Like 0, the revision 1 follows no claim.
 		times.RestoredRevision = max(entry.restoredRevision, 1)
 	}
@@ -92,7 +92,7 @@ func (entry *vm) getLocationEpochTimes() LocationEpochTimes {
 func (host *Host) RestoreLocationEpoch(now fabric.Instant, id fabric.RackID, key fabric.Key, sequence fabric.Sequence, revision fabric.Timestamp, times LocationEpochTimes) {
 	if rack, index, err := host.findVM(id, key); err == nil {
 		entry := &rack.vms.entries[index]
-		entry.sequence, entry.isRestored, entry.isLocationEpochRestored, entry.isConfigured = cmp.Or(sequence, entry.sequence), true, true, true
+		entry.sequence, entry.provenance, entry.isConfigured = cmp.Or(sequence, entry.sequence), provenanceRestored, true
 		host.announcer.restoreRevision(now, entry, revision, times)
 	}
 }
@@ -102,7 +102,7 @@ func (announcer *announcer) restoreRevision(now fabric.Instant, entry *vm, saved
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
 		entry.restore(saved, times)
 	} else {
-		entry.presentAt, entry.isLocationEpochKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(announcer.host.readWallClock(now))))), true
+		entry.presentAt, entry.locationEpoch = now.Add(min(0, time.Duration(saved-fabric.Timestamp(announcer.host.readWallClock(now))))), locationEpochKnown
 	}
 }
 
@@ -151,7 +151,7 @@ func (entry *vm) resolveRejection(ack *packet.Ack, winner *fabric.Address) resol
 		return resolutionRepeat
 	case !isOtherLocationEpoch:
 		return resolutionRenew
-	case isChallenge && entry.hasPort && (ack.IsDeleted || !entry.isLocationEpochRestored):
+	case isChallenge && entry.hasPort && (ack.IsDeleted || !entry.isLocationEpochRestored()):
 		// A restored port may be the target whose crash has made the challenger return.
 		return resolutionRepeat
 	case entry.outranks(winner) && entry.hasPort && entry.mayPrecede(winner):
@@ -175,7 +175,8 @@ func (announcer *announcer) handleRejection(now fabric.Instant, rack *rack, inde
 	result := entry.resolveRejection(ack, &winner)
 	announcer.host.counters.Rejections++
 	entry.adopt(&winner)
-	entry.mayHaveExpired, entry.isAccepted = false, false
+	entry.mayHaveExpired = false
+	entry.lowerAcceptance(acceptanceOutdated)
 	switch result {
 	case resolutionYield:
 		announcer.host.lifecycle.supersedeVM(now, rack, entry)
@@ -192,13 +193,13 @@ func (announcer *announcer) handleRejection(now fabric.Instant, rack *rack, inde
 	case resolutionRenew:
 		entry.beginClaim(claimOrdinary, fabricTime)
 	}
-	rack.startTimer(now, index, true)
+	rack.startTimer(now, index, timerUrgent)
 	announcer.host.observeChange(rack.id, entry.key)
 }
 
 // canBeSuperseded is false for an emulated VM that is known to be here, because this process has begun its location epoch.
 func (entry *vm) canBeSuperseded() bool {
-	return entry.hasPort || entry.isLocationEpochRestored || entry.isUnlisted
+	return entry.hasPort || entry.isLocationEpochRestored() || entry.isUnlisted
 }
 
 // SetUnlisted records whether the file for the next start lacks the configured VM with key. If so, the VM yields to a later location epoch.
@@ -211,7 +212,9 @@ func (host *Host) SetUnlisted(id fabric.RackID, key fabric.Key, isUnlisted bool)
 // recordDuplicate follows a claim of another rack that need not be a later location epoch. A restored VM that a switch has
 // accepted then competes for its address as before the restart, because no frame of a guest would activate it again.
 func (entry *vm) recordDuplicate() {
-	entry.isLocationEpochRestored = entry.isLocationEpochRestored && entry.isRestored
+	if entry.provenance == provenanceVerified {
+		entry.provenance = provenanceLocal
+	}
 }
 
 // hasVersionOf reports whether ack answers the current version of entry.

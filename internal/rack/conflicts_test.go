@@ -242,7 +242,7 @@ func TestRestoredVMRecognizesItsUnsavedNumber(t *testing.T) {
 		"later location epoch": {saved: -claimedAt, winningRevision: claimedAt.Add(time.Second), expected: resolutionYield},
 		"another rack":         {saved: -claimedAt, winningRevision: claimedAt + 1, isElsewhere: true, expected: resolutionYield},
 	} {
-		entry := vm{version: version{sequence: 10}, isManaged: true, hasPort: true, isLocationEpochRestored: true}
+		entry := vm{version: version{sequence: 10}, vmSettings: vmSettings{isManaged: true, hasPort: true}, provenance: provenanceVerified}
 		entry.restore(test.saved, LocationEpochTimes{})
 		ack := packet.Ack{WinningSequence: 12, WinningRevision: test.winningRevision, IsElsewhere: test.isElsewhere}
 		if result := entry.resolveRejection(&ack, &fabric.Address{Sequence: 12, Revision: test.winningRevision}); result != test.expected {

@@ -32,7 +32,7 @@ func (rack *rack) startDeletion(now fabric.Instant, index slot) {
 	}
 	entry.recordDeletion()
 	entry.activity, rack.vms.deletedByKey[entry.key] = activityActive, index
-	rack.startTimer(now, index, true)
+	rack.startTimer(now, index, timerUrgent)
 }
 
 // handleDeletionAck handles an answer about the deleted VM at index.
@@ -48,16 +48,16 @@ func (announcer *announcer) handleDeletionAck(now fabric.Instant, rack *rack, in
 		// The VM had come back from that location epoch. Only the other rack knows whether a guest still runs there.
 		entry.adopt(&winner)
 		entry.stepAbove(challengeOffset, announcer.host.readFabricTime(now, rack))
-		entry.isRetained = false
-		rack.startTimer(now, index, true)
-	case ack.IsAccepted, entry.isRetained && ack.IsDeleted && !ack.IsElsewhere && ack.WinningSequence == entry.sequence:
+		entry.state = slotDeleting
+		rack.startTimer(now, index, timerUrgent)
+	case ack.IsAccepted, entry.state == slotRetained && ack.IsDeleted && !ack.IsElsewhere && ack.WinningSequence == entry.sequence:
 		// A sibling that has the tombstone already may reject the deletion. Every table can still lose that.
 		rack.vms.retainDeletion(now, index)
-	case ack.WinningSequence == entry.sequence && !ack.IsElsewhere && !entry.isRetained:
+	case ack.WinningSequence == entry.sequence && !ack.IsElsewhere && entry.state != slotRetained:
 		// An earlier process has not saved its last revision. Any nonzero one makes the next ack name that.
 		entry.stepAbove(time.Nanosecond, announcer.host.readFabricTime(now, rack))
 		entry.revision = max(entry.revision, ack.WinningRevision)
-		rack.startTimer(now, index, true)
+		rack.startTimer(now, index, timerUrgent)
 	default:
 		rack.vms.release(index)
 	}
@@ -72,22 +72,22 @@ func (rack *rack) repeatDeletion(now fabric.Instant, query *packet.IdleQuery) {
 	}
 	entry := &rack.vms.entries[index]
 	isHidden := query.Location == packet.LocationElsewhere && entry.claim != claimOrdinary
-	if !entry.isPending && (isHidden || query.Location == packet.LocationUnstated) {
-		rack.startTimer(now, index, true)
+	if !entry.isPending() && (isHidden || query.Location == packet.LocationUnstated) {
+		rack.startTimer(now, index, timerUrgent)
 	}
 }
 
 func (table *vmTable) isDeletionPending(key fabric.Key) bool {
 	index, isFound := table.deletedByKey[key]
-	return isFound && table.entries[index].isPending
+	return isFound && table.entries[index].isPending()
 }
 
 // retainDeletion ends the announcement of the deleted VM at index, and keeps its slot.
 func (table *vmTable) retainDeletion(now fabric.Instant, index slot) {
 	entry := &table.entries[index]
 	table.forgetDeletedAdmission(entry.key)
-	if table.setPending(entry, false); !entry.isRetained {
-		entry.isRetained = true
+	if table.setPending(entry, false); entry.state != slotRetained {
+		entry.state = slotRetained
 		table.deletions = append(table.deletions, retainedDeletion{entry.key, entry.sequence, entry.revision, now})
 		table.expireDeletions(now)
 	}
@@ -99,7 +99,7 @@ func (table *vmTable) expireDeletions(now fabric.Instant) {
 		table.deletions = table.deletions[1:]
 		// The VM may have been created again, under a higher version.
 		if index, isFound := table.deletedByKey[oldest.key]; isFound {
-			if entry := &table.entries[index]; entry.isRetained && entry.sequence == oldest.sequence && entry.revision == oldest.revision {
+			if entry := &table.entries[index]; entry.state == slotRetained && entry.sequence == oldest.sequence && entry.revision == oldest.revision {
 				table.release(index)
 			}
 		}

@@ -24,7 +24,7 @@ func (table *vmTable) recordDeferral(entry *vm) {
 func (table *vmTable) countDuplicates() int {
 	maps.DeleteFunc(table.duplicates, func(key fabric.Key, generation uint32) bool {
 		entry := table.findActive(key)
-		return entry == nil || !entry.isPending || entry.generation != generation
+		return entry == nil || !entry.isPending() || entry.generation != generation
 	})
 	return len(table.duplicates)
 }

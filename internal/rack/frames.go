@@ -94,19 +94,19 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 	}
 	lastSeen := link.token.getLastSeen(now, source.seenAt)
 	lastSeen.LocationEpoch, lastSeen.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
-	if source.isLocationEpochRestored && !source.hasPort && !source.isManaged {
+	if source.isLocationEpochRestored() && !source.hasPort && !source.isManaged {
 		lastSeen.LocationEpoch = packet.RestoredLocationEpoch
 	}
-	if source.awaitsNotice {
+	if source.locationEpoch == locationEpochContested {
 		lastSeen.SeenAt = 0
 	}
 	output := packet.Packet{
-		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted,
-		IsNewLocationEpoch: !source.hasPort && !source.isManaged && !source.isLocationEpochKnown,
+		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted(),
+		IsNewLocationEpoch: !source.hasPort && !source.isManaged && source.locationEpoch == locationEpochNew,
 		IsFromPort:         origin >= originPort, AwaitsReturn: origin >= originPortUnreviewed, IsRackLocal: origin == originPortRepeated,
 		IsDeclared: rack.hasDeclaredClaim(source, frame), LastSeen: lastSeen, Frame: frame,
 	}
-	channel := bridge.host.announcer.selectChannel(now, origin != originAnnouncement || !source.isAccepted || source.announcement != 0)
+	channel := bridge.host.announcer.selectChannel(now, origin != originAnnouncement || !source.isAccepted() || source.announcement != 0)
 	if channel == node.DataChannel {
 		// A late acknowledgement would steer the frames off the link.
 		output.Stamp = link.monitor.TakeStamp(now, len(frame))

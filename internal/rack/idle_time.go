@@ -76,7 +76,7 @@ type locationEpochEvidence struct {
 // getLocationEpochEvidence also takes a nil entry.
 func (entry *vm) getLocationEpochEvidence() locationEpochEvidence {
 	// A restored VM without a port answers probes although it may have moved while no process ran.
-	if entry == nil || entry.isManaged || entry.isLocationEpochRestored && !entry.hasPort {
+	if entry == nil || entry.isManaged || entry.isLocationEpochRestored() && !entry.hasPort {
 		return locationEpochEvidence{}
 	}
 	return locationEpochEvidence{seenAt: entry.seenAt, lastsUntilDeletion: !entry.hasPort && entry.activity == activityActive}

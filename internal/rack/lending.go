@@ -8,9 +8,9 @@ import "bilvane.example/evpn/api/fabric"
 
 // lendEntry does nothing unless entry, that of owner, is inactive or failed.
 func (owner *attachedPort) lendEntry(now fabric.Instant, entry *vm) {
-	if entry.activity == activityPrepared || entry.activity == activityFailed {
+	if entry.activity == activityPrepared || entry.activity.isFailed() {
 		owner.lentVM = new(*entry)
-		*entry = vm{key: entry.key, presentAt: now, state: vmHosted, hasPort: true, generation: entry.generation}
+		*entry = vm{key: entry.key, presentAt: now, state: slotHosted, vmSettings: vmSettings{hasPort: true}, generation: entry.generation}
 	}
 }
 

@@ -17,7 +17,9 @@ func (announcer *announcer) applyNotice(now fabric.Instant, rack *rack, source *
 		rack.repeatDeletion(now, &request.IdleQuery)
 		return
 	}
-	entry.awaitsNotice = entry.awaitsNotice && request.IdleQuery.Location == packet.LocationUnstated
+	if request.IdleQuery.Location != packet.LocationUnstated {
+		entry.endContest()
+	}
 	if request.IdleQuery.IsDenied {
 		announcer.handleAck(now, rack, source, packet.Ack{Key: entry.key, Refusal: packet.RefusedSegment})
 	} else if rack.vms.admissions[entry.key][source.peer.RouterID] == packet.RefusedSegment {
@@ -32,11 +34,11 @@ func (announcer *announcer) applyNotice(now fabric.Instant, rack *rack, source *
 	case location == packet.LocationElsewhere && entry.hasMovedAt(now, source.dateClaim(now, request)):
 		announcer.host.lifecycle.supersedeVM(now, rack, entry)
 	case location != packet.LocationUnstated && entry.isUnverified():
-		entry.isRestored = false
-		rack.startTimer(now, index, true)
-	case location >= packet.LocationAbsent && entry.isAccepted:
-		entry.isAccepted = false
-		rack.startTimer(now, index, false)
+		entry.recordVerification()
+		rack.startTimer(now, index, timerUrgent)
+	case location >= packet.LocationAbsent && entry.isAccepted():
+		entry.lowerAcceptance(acceptanceOutdated)
+		rack.startTimer(now, index, timerBulk)
 	}
 }
 
@@ -55,4 +57,6 @@ func (entry *vm) hasMovedAt(now, claimedAt fabric.Instant) bool {
 
 // isUnverified reports whether entry is an emulated, unmanaged VM of an earlier process. So that it claims nothing
 // until a switch has stated that it has not moved, its frames have no date, and it answers no probe.
-func (entry *vm) isUnverified() bool { return entry.isRestored && !entry.hasPort && !entry.isManaged }
+func (entry *vm) isUnverified() bool {
+	return entry.provenance == provenanceRestored && !entry.hasPort && !entry.isManaged
+}

@@ -102,7 +102,7 @@ func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arr
 		host.prober.announceVirtualMACs(now, rack, port)
 	}
 	// announceVirtualMACs may have moved the entries.
-	if entry = &rack.vms.entries[index]; entry.isAccepted {
+	if entry = &rack.vms.entries[index]; entry.isAccepted() {
 		host.prober.claimDeclaredIPs(now, rack, entry)
 	}
 	return nil

@@ -71,7 +71,7 @@ func (prober *prober) handleProbe(now fabric.Instant, rack *rack, ingress *link,
 	request, isARP := packet.DecodeARP(frame)
 	destination := packet.GetDestination(frame)
 	_, target := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: destination})
-	if target == nil || target.activity == activityPrepared || target.activity == activityFailed {
+	if target == nil || target.activity == activityPrepared || target.activity.isFailed() {
 		return
 	}
 	if isARP && request.TargetMAC == 0 && target.isManaged && target.activity == activityActive {
@@ -82,9 +82,9 @@ func (prober *prober) handleProbe(now fabric.Instant, rack *rack, ingress *link,
 	}
 	port := rack.ports.byKey[target.key]
 	if port == nil {
-		if isSuperseded && target.canBeSuperseded() && target.isAccepted && !target.isManaged {
+		if isSuperseded && target.canBeSuperseded() && target.isAccepted() && !target.isManaged {
 			// Any dated frame would take the address back. The notice with the next probe tells which location epoch is the later one.
-			target.awaitsNotice = true
+			target.locationEpoch = locationEpochContested
 			return
 		}
 		if request.TargetIP == 0 {
@@ -95,7 +95,7 @@ func (prober *prober) handleProbe(now fabric.Instant, rack *rack, ingress *link,
 		}
 		return
 	}
-	if isSuperseded && !target.isManaged && target.isAccepted {
+	if isSuperseded && !target.isManaged && target.isAccepted() {
 		prober.host.lifecycle.supersedeVM(now, rack, target)
 	}
 	if nd, isND := packet.DecodeND(frame); target.announcement != 0 && isND {

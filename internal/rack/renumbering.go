@@ -11,6 +11,7 @@ func (entry *vm) renumber(sequence fabric.Sequence) bool {
 	if sequence <= entry.sequence {
 		return false
 	}
-	entry.sequence, entry.revision, entry.isAccepted = sequence, cmp.Or(entry.revision, fabric.Timestamp(entry.sequence)), false
+	entry.sequence, entry.revision = sequence, cmp.Or(entry.revision, fabric.Timestamp(entry.sequence))
+	entry.lowerAcceptance(acceptanceOutdated)
 	return true
 }

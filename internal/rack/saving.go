@@ -56,7 +56,7 @@ func (host *Host) IsDeletionPending(id fabric.RackID, key fabric.Key) bool {
 		return false
 	}
 	index, isFound := rack.vms.deletedByKey[key]
-	return isFound && (!rack.vms.entries[index].isRetained || rack.vms.entries[index].claim != claimOrdinary)
+	return isFound && (rack.vms.entries[index].state != slotRetained || rack.vms.entries[index].claim != claimOrdinary)
 }
 
 // HasIdleTime reports whether rack id still keeps for its switches when the VM with key has left.

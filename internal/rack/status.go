@@ -55,7 +55,7 @@ func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list
 	for rackIndex := range host.racks {
 		rack := &host.racks[rackIndex]
 		for index := range rack.vms.entries {
-			if entry := &rack.vms.entries[index]; entry.state == vmHosted && isSelected(rack.id, entry.key) && (!entry.hasPort || rack.ports.byKey[entry.key].key == entry.key) {
+			if entry := &rack.vms.entries[index]; entry.state == slotHosted && isSelected(rack.id, entry.key) && (!entry.hasPort || rack.ports.byKey[entry.key].key == entry.key) {
 				list = append(list, host.describeVM(rack, entry))
 			}
 		}
@@ -75,7 +75,7 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	}
 	status.Refusal, status.IsAnswered = rack.describeRefusal(entry.key)
 	switch {
-	case entry.activity == activityFailed:
+	case entry.activity.isFailed():
 		status.State = api.VMFailed
 	case entry.activity == activityPrepared:
 		status.State = api.VMInactive
@@ -83,7 +83,7 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 		status.State = api.VMSuperseded
 	case status.Refusal != "":
 		status.State = api.VMRefused
-	case entry.isAccepted && !entry.isUnconfirmed && rack.bestPreference != preferenceDown:
+	case entry.acceptance == acceptanceCurrent && rack.bestPreference != preferenceDown:
 		// Without a link, the address may time out or move unreported.
 		status.State = api.VMDurable
 	default:
@@ -104,7 +104,7 @@ func (rack *rack) countUnservedVMs() (refusedCount, failedCount, pendingCount in
 	for key := range rack.vms.admissions {
 		if cause, _ := rack.describeRefusal(key); cause != "" {
 			_, entry := rack.vms.findHosted(key)
-			if refusedCount++; entry == nil || entry.isPending {
+			if refusedCount++; entry == nil || entry.isPending() {
 				pendingCount--
 			}
 		}
@@ -113,7 +113,7 @@ func (rack *rack) countUnservedVMs() (refusedCount, failedCount, pendingCount in
 		if port.device != nil {
 			continue
 		}
-		if !rack.findOwnVM(key).hasLeft {
+		if rack.findOwnVM(key).activity != activityFailedInactive {
 			failedCount++
 		}
 	}

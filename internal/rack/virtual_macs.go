@@ -72,7 +72,7 @@ func (prober *prober) claimVirtualMAC(now fabric.Instant, rack *rack, port *atta
 		case isTaken:
 			return 0, nil
 		default:
-			rack.vms.insert(vm{key: key, presentAt: now, state: vmHosted, hasPort: true})
+			rack.vms.insert(vm{key: key, presentAt: now, state: slotHosted, vmSettings: vmSettings{hasPort: true}})
 		}
 		rack.ports.byKey[key], port.virtualMACs = port, append(port.virtualMACs, mac)
 		prober.host.observeChange(rack.id, port.key)
@@ -165,8 +165,9 @@ func (prober *prober) announceVirtualMACs(now fabric.Instant, rack *rack, port *
 // announceUnseen announces a virtual MAC as one whose guest has sent nothing yet.
 func (rack *rack) announceUnseen(now fabric.Instant, index slot) {
 	entry := &rack.vms.entries[index]
-	entry.activity, entry.presentAt, entry.seenAt, entry.isAccepted = activityActive, now, 0, false
-	rack.startTimer(now, index, true)
+	entry.activity, entry.presentAt, entry.seenAt = activityActive, now, 0
+	entry.lowerAcceptance(acceptanceOutdated)
+	rack.startTimer(now, index, timerUrgent)
 }
 
 // listVirtualMACs returns VMStatus.VirtualMACs.
