@@ -33,3 +33,16 @@ The histories of 60 default and 30 dense seeds, printed with `evpn lab sim --tra
 `go run ./cmd/mutants -update` moved all mutants but two. One had two candidates. The other had not compiled since an earlier change, and nothing had noticed.
 
 What failed: the first pass renamed `expr.Verdict` of the nftables library, and a field of a tunnel packet along with the collection's `Suspect`. The compiler found both.
+
+## Types with over 70 methods
+
+After routing and lookups, ten types had 71 to 115 methods. Most already kept their state in nested structs (`stream`, `retention`, `echoState`, `aging`), whose code was written as methods of the outer type.
+A program built on `go/types` moved those methods to the struct that they use, and gave it a pointer to its owner. The traces of 60 default and 30 dense seeds were identical afterwards.
+
+| option | result |
+|---|---|
+| embed the parts | no call changes, but the outer type's method set stays as large, so it only hides the count |
+| a narrow interface from each part to its owner | not tried: the parts read 5 to 20 fields of their owner, some for each packet |
+| **a named field with a pointer to the owner** | a call names its part (`p.stream.flush`), and state that only one part uses has moved into it |
+
+The parts are still coupled through that pointer. Two traps: a literal that resets a part must keep the pointer, and a constructor cannot return the owner by value, so four became `Init` functions.
