@@ -635,3 +635,11 @@
   old: "if !c.isCovered(l.answered) {"
   new: "if l.answered == 0 {"
   test: internal/lab/sim TestLookupAwaitsBothSidesOfAPartition
+
+# Routing
+- name: router-takes-the-network-of-the-destination
+  file: internal/edge/irb/router.go
+  old: "\tvar addresses packet.AddressPair\n"
+  new: "\tvar addresses packet.AddressPair\nfor tenant := range r.Tenants.All() { if _, rack := tenant.ResolveIP(destination.As16()); rack != fabric.NoRack { q.network = r.findNetwork(origin{vni: tenant.VNI()}) } }\n"
+  scenario: internal/lab/sim/testdata/packets-for-other-networks.yaml
+  violation: tenant_leaks

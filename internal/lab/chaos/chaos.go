@@ -76,6 +76,7 @@ func addRouting(drawn *scenario.Scenario) {
 	source := &generator{Rand: rand.New(rand.NewPCG(drawn.Seed, routingStream))}
 	drawn.Topology.SegmentsPerNetwork = drawChoice(source, []int{1, 8}, []int{1, 8}, []int{2, 2}, []int{8, 8})
 	drawn.Load.RoutedUnicast = drawChoice(source, 0.5, 0.5, 1)
+	drawn.Load.CrossNetworkPPS = drawChoice(source, 5.0, 20)
 }
 
 func newGenerator(drawn *scenario.Scenario, size Size) *generator {

@@ -92,7 +92,8 @@ func (reporter *deliveryReporter) countReordered(first, end int) (count int) {
 func (reporter *deliveryReporter) countUnicast(first, end int, results *findings, output *report.Report) {
 	for index := first; index < end; index++ {
 		sent := &reporter.checker.packets[index]
-		if sent.isBroadcast() {
+		if _, isKnown := reporter.checker.findVM(sent.destination); sent.isBroadcast() || sent.isRouted && !isKnown {
+			// A packet for a VM of another network names the sender's tenant segment, and must not arrive.
 			continue
 		}
 		if output.Packets.UnicastSent++; reporter.checker.deliveries[index].Load() != 0 {

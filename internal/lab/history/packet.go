@@ -31,9 +31,9 @@ type Packet struct {
 	// last, to one Destination. The checker measures delivery gaps in such flows.
 	IsProbe    bool
 	SourceRack fabric.RackID
-	// IsRouted marks a packet that its sender has addressed to the gateway, for a VM in another subnet of its network.
+	// IsRouted marks a packet that its sender has addressed to the gateway, for a VM in another tenant segment.
 	IsRouted bool
-	// VNI is the sender's tenant segment, or with IsRouted the destination's.
+	// VNI is the destination's tenant segment if that is in the sender's network, and else the sender's.
 	VNI fabric.VNI
 	// Destination is a VM's MAC, or fabric.BroadcastMAC.
 	Destination fabric.MAC

@@ -118,6 +118,8 @@ type Packet struct {
 	IsBroadcast bool
 	// IsProbe means that Flow is in Plan.Flows.
 	IsProbe bool
+	// IsCrossNetwork marks a packet to the gateway for a Destination in another network.
+	IsCrossNetwork bool
 	// VNI is that of Source.
 	VNI fabric.VNI
 	// Source and Destination are never deleted before the packet. Those of background traffic move,

@@ -11,7 +11,7 @@ import (
 )
 
 // Routing has random streams of its own, so a scenario without it keeps its traffic.
-const routedProbeStream, routedPacketStream = 150, 151
+const routedProbeStream, routedPacketStream, crossNetworkStream = 150, 151, 152
 
 // GetIP returns the IPv4 address of the VM with an id below CountVMs.
 func (plan *Plan) GetIP(id topology.VMID) fabric.IPv4 {
@@ -76,4 +76,17 @@ func (iterator *PacketIterator) routeDestination(source, destination topology.VM
 		return peer
 	}
 	return destination
+}
+
+// drawCrossNetworkPacket draws a skewed source, and a uniform destination in another network.
+func (iterator *PacketIterator) drawCrossNetworkPacket() (Packet, bool) {
+	layout, model, random := iterator.plan.Topology, &iterator.plan.traffic, iterator.crossNetworkRandom
+	for range maxDraws {
+		source, destination := topology.VMID(model.sources.drawIndex(random)), topology.VMID(random.IntN(len(layout.VMs)))
+		vni, destinationVNI := layout.VMs[source].VNI, layout.VMs[destination].VNI
+		if vni != destinationVNI && !layout.AreRouted(vni, destinationVNI) && !model.deleted[source] && !model.deleted[destination] {
+			return Packet{IsCrossNetwork: true, VNI: vni, Source: source, Destination: destination, SourcePort: firstSourcePort}, true
+		}
+	}
+	return Packet{}, false
 }

@@ -49,9 +49,9 @@ type trafficModel struct {
 
 // PacketIterator yields every packet of a plan in ascending order of At, in constant memory.
 type PacketIterator struct {
-	plan                 *Plan
-	random, routedRandom *rand.Rand
-	// sources is a heap of both kinds of background traffic and of each flow that has packets left.
+	plan                                     *Plan
+	random, routedRandom, crossNetworkRandom *rand.Rand
+	// sources is a heap of each kind of background traffic and of each flow that has packets left.
 	sources            packetSources
 	backgroundSequence uint32
 }
@@ -61,8 +61,16 @@ type packetSource struct {
 	next, end, interval time.Duration
 	order               int
 	flow                *Flow
-	isBroadcast         bool
+	kind                backgroundKind
 }
+
+type backgroundKind int
+
+const (
+	backgroundUnicast backgroundKind = iota
+	backgroundBroadcast
+	backgroundCrossNetwork
+)
 
 type packetSources []packetSource
 
@@ -83,17 +91,20 @@ func (sources *packetSources) Pop() any {
 // includeFlow is true. A nil includeFlow includes all. Background traffic does not depend on it.
 func (plan *Plan) IteratePackets(includeFlow func(*Flow) bool) *PacketIterator {
 	source := plan.Topology.Scenario
-	iterator := &PacketIterator{plan: plan, random: newRandom(source, packetStream), routedRandom: newRandom(source, routedPacketStream)}
-	for order, rate := range []float64{source.Load.UnicastPPS, source.Load.BroadcastPPS} {
+	iterator := &PacketIterator{
+		plan: plan, random: newRandom(source, packetStream),
+		routedRandom: newRandom(source, routedPacketStream), crossNetworkRandom: newRandom(source, crossNetworkStream),
+	}
+	for order, rate := range []float64{source.Load.UnicastPPS, source.Load.BroadcastPPS, source.Load.CrossNetworkPPS} {
 		if interval := computeInterval(rate); interval/2 < plan.LoadEnd {
 			heap.Push(&iterator.sources, packetSource{
-				next: interval / 2, end: plan.LoadEnd, interval: interval, order: order, isBroadcast: order == 1,
+				next: interval / 2, end: plan.LoadEnd, interval: interval, order: order, kind: backgroundKind(order),
 			})
 		}
 	}
 	addFlow := func(flow *Flow) {
 		if includeFlow == nil || includeFlow(flow) {
-			heap.Push(&iterator.sources, packetSource{next: flow.Start, end: flow.End, interval: flow.Interval, order: 1 + int(flow.ID), flow: flow})
+			heap.Push(&iterator.sources, packetSource{next: flow.Start, end: flow.End, interval: flow.Interval, order: int(backgroundCrossNetwork) + int(flow.ID), flow: flow})
 		}
 	}
 	for index := range plan.Flows {
@@ -129,7 +140,7 @@ func (iterator *PacketIterator) Next() (Packet, bool) {
 				Source: flow.Source, Destination: flow.Destination, SourcePort: flow.SourcePort,
 			}, true
 		}
-		if packet, isFound := iterator.drawBackgroundPacket(source.isBroadcast); isFound {
+		if packet, isFound := iterator.drawBackgroundPacket(source.kind); isFound {
 			packet.At, packet.Sequence = source.next, iterator.backgroundSequence
 			iterator.backgroundSequence++
 			return packet, true
@@ -139,8 +150,11 @@ func (iterator *PacketIterator) Next() (Packet, bool) {
 }
 
 // drawBackgroundPacket draws a skewed source, and a uniform destination in its tenant segment.
-func (iterator *PacketIterator) drawBackgroundPacket(isBroadcast bool) (Packet, bool) {
-	layout, model := iterator.plan.Topology, &iterator.plan.traffic
+func (iterator *PacketIterator) drawBackgroundPacket(kind backgroundKind) (Packet, bool) {
+	if kind == backgroundCrossNetwork {
+		return iterator.drawCrossNetworkPacket()
+	}
+	layout, model, isBroadcast := iterator.plan.Topology, &iterator.plan.traffic, kind == backgroundBroadcast
 	for range maxDraws {
 		source := topology.VMID(model.sources.drawIndex(iterator.random))
 		segment := layout.GetSegment(layout.VMs[source].VNI)

@@ -23,6 +23,7 @@ load:
   churn_per_second: 5
   unicast_pps: 200
   routed_unicast: 0.5
+  cross_network_pps: 5
   broadcast_pps: 10
 faults:
   - {at: 1s, action: link_down, target: {role: link, rack: 0, df: true}, for: 1s}

@@ -143,6 +143,7 @@ func (check *validator) checkLoad(load *Load) {
 	requireRange(check, "load.prepared_moves", load.PreparedMoves, 0, 1)
 	requireRange(check, "load.routed_unicast", load.RoutedUnicast, 0, 1)
 	check.require(load.RoutedUnicast == 0 || check.scenario.Topology.SegmentsPerNetwork != nil, "load.routed_unicast", "needs topology.segments_per_network")
+	check.require(load.CrossNetworkPPS == 0 || check.scenario.Topology.SegmentsPerNetwork != nil, "load.cross_network_pps", "needs topology.segments_per_network")
 	checkRate := func(path string, rate float64, maxTotal int) {
 		requireRange(check, path, rate, 0, maxRate)
 		check.require(rate*load.Duration.Seconds() <= float64(maxTotal), path,
@@ -153,6 +154,7 @@ func (check *validator) checkLoad(load *Load) {
 	checkRate("load.churn_per_second", load.ChurnPerSecond, maxVMs-size.VMs)
 	checkRate("load.unicast_pps", load.UnicastPPS, maxPackets)
 	checkRate("load.broadcast_pps", load.BroadcastPPS, maxPackets)
+	checkRate("load.cross_network_pps", load.CrossNetworkPPS, maxPackets)
 	if surge := load.Surge; surge != (Surge{}) {
 		requireRange(check, "load.surge.at", surge.At, 0, load.Duration)
 		requireRange(check, "load.surge.for", surge.For, time.Millisecond, load.Duration-surge.At)

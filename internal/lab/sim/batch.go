@@ -149,7 +149,7 @@ func listSimplerScenarios(source *scenario.Scenario) []*scenario.Scenario {
 	}
 	if source.Topology.SegmentsPerNetwork != nil {
 		candidate := addCandidate()
-		candidate.Topology.SegmentsPerNetwork, candidate.Load.RoutedUnicast = nil, 0
+		candidate.Topology.SegmentsPerNetwork, candidate.Load.RoutedUnicast, candidate.Load.CrossNetworkPPS = nil, 0, 0
 	}
 	if source.Load.ChurnPerSecond > 0 {
 		addCandidate().Load.ChurnPerSecond = 0

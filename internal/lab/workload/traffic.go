@@ -47,9 +47,12 @@ func (workload *Workload) sendPlannedPacket(now fabric.Instant, planned *plan.Pa
 		return
 	}
 	udp := workload.plan.AddressUDP(planned.Source, planned.Destination, planned.SourcePort, discardPort)
-	if planned.IsBroadcast {
+	switch {
+	case planned.IsBroadcast:
 		udp.DestinationMAC, udp.DestinationIP = fabric.BroadcastMAC, broadcastIP
-	} else if udp.DestinationMAC != vrf.GatewayMAC && workload.locations[planned.Destination] == sourceRack && !workload.isPaused[planned.Destination] {
+	case planned.IsCrossNetwork:
+		udp.DestinationMAC = vrf.GatewayMAC
+	case udp.DestinationMAC != vrf.GatewayMAC && workload.locations[planned.Destination] == sourceRack && !workload.isPaused[planned.Destination]:
 		return
 	}
 	err := workload.sendTestPacket(now, udp, history.Packet{
@@ -66,7 +69,9 @@ func (workload *Workload) sendTestPacket(now fabric.Instant, udp packet.UDP, con
 	sourceVNI := content.VNI
 	if content.Destination, content.IsRouted = udp.DestinationMAC, udp.DestinationMAC == vrf.GatewayMAC; content.IsRouted {
 		key := workload.plan.GetKey(topology.FindVMByIP(udp.DestinationIP))
-		content.VNI, content.Destination = key.VNI, key.MAC
+		if content.Destination = key.MAC; workload.plan.Topology.AreRouted(sourceVNI, key.VNI) {
+			content.VNI = key.VNI
+		}
 	}
 	workload.payload = content.AppendPayload(append(workload.payload[:0], udp.Payload...))
 	udp.Payload = workload.payload
