@@ -50,7 +50,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | known issue | tests | without a test, and why |
 |---|---|---|
 | Two sides give one VNI to different networks | | [each side accepts changes](routing-isolation.md#what-remains); only read |
-| A cut-off switch routes nothing for an unknown sender | `cut-off-switch-lacks-routed-sender` | [two histories](routing-isolation.md#a-sender-without-a-record) |
+| A cut-off switch routes nothing for a VM that has arrived since | `cut-off-on-demand-switch-lacks-the-sender` | [two histories](routing-isolation.md#a-sender-without-a-record) |
 | A subnet is added to a deleted network | | [a design limit](bugs/later-subnet-change-loses-to-earlier-one.md); only read |
 | The networks are lost with every copy | | no node has them. The simulator restores them, as an operator would |
 
@@ -70,7 +70,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| The first datagram for a restarted switch is lost | `forwarding/cut_off_switch_loses_first_sealed_frame` | |
 | A guest loses frames in its TAP device or its egress queue | | only read |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |

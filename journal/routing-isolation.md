@@ -31,7 +31,7 @@ the tombstone of a subnet with that VNI. That changes no format.
 
 ## A sender without a record
 
-A cut-off switch routes only for sources in its table. Seeds 191 and 842 of `--focus dense --routing` count the drops as `isolated_drops`. In 842, switch-3 restarts, completes its tables at 21.9 s without three VMs of rack 2,
+A cut-off switch first routed only for sources in its table. Seeds 191 and 842 of `--focus dense --routing` counted the drops as `isolated_drops`. In 842, switch-3 restarts, completes its tables at 21.9 s without three VMs of rack 2,
 and is cut off at 25.05 s. Its link to rack 2 works from 25.5 s. It then drops 237 packets of those VMs, of which 2 had a working path.
 
 Two histories give the switch and the rack the same input, an attach of an unknown MAC in VNI 102 and a packet to the gateway:
@@ -39,8 +39,27 @@ Two histories give the switch and the rack the same input, an attach of an unkno
 1. Blue starts a VM in its subnet. Promise 5 requires the delivery.
 2. The operator has removed 102 from blue, and given it to another tenant as a bridged segment. That takes no call that a reflector could refuse. A delivery is a leak.
 
-Isolation outranks, so the drop stays. It costs little: the same switch cannot route the replies either. The proof does not cover a VM that was attached before the switch was cut off, as in both seeds.
-For that the rack could report since when it has had VMs in the VNI. It is not built.
+Isolation outranks, so the drop stays. It costs little: the same switch cannot route the replies either.
+
+That proof does not cover a VM that was attached before the switch was cut off, as in both seeds. Each link frame already has the time since its sender's arrival, for the learner.
+So the switch now also routes for a sender that arrived at least 1 s before its last exchange with a reflector. A removal that preceded that arrival had the same 1 s to reach the switch that a reassignment allows it.
+A delay of the frame only makes the arrival look later. It needed no message and no state.
+
+With `import: on_demand` the second history also fits a VM that *moves* in: the later tenant starts it elsewhere, and migrates it. `cut-off-on-demand-switch-lacks-the-sender` therefore still drops 7 packets.
+
+| option | why not |
+|---|---|
+| The rack reports since when it has had any VM in the VNI | sound, since two tenants never share a tenant segment. It needs a field in each frame for the gateway, and covers only racks that had such a VM. The replies still go to the old rack |
+| Ask the switches of the hosting racks for the record | a second lookup protocol, for an outage in which the replies are lost anyway |
+| `remove-subnet` fails while a switch is unreachable | among thousands of switches one always is |
+
+So for a move the proof holds for what a switch and its link carry today, not for every design.
+
+## The lab's check
+
+No packet of the lab was addressed to another network, so `tenant_leaks` could not fail for a router. `load.cross_network_pps` sends such packets, from a random stream of their own, so a scenario without the key keeps its traffic.
+Their payload names the sender's tenant segment, and the existing rule counts any delivery. The mutant `router-takes-the-network-of-the-destination` is caught in 25 of 25 seeds.
+A mutant that only looks in the wrong network is not enough: the tag makes the egress drop its packets.
 
 ## What remains
 

@@ -62,10 +62,13 @@ The lab had 160 switches in 4 sites, 150,000 VMs and five faults, on 4 cores.
 - At 150 ms the first echo of each tunnel took two round trips, which is its timeout.
 - The 257 were final mismatches: a link was withdrawn for half a second during the final check, a second after a session's false detection. The cores were saturated. That run's history was not kept. [The second look](sealed-false-detections.md) found two defects that fit.
 
-A switch without reflectors gets no attachment record, so it still loses one frame for a restarted peer: 10 and 12 of 20 switches did in `cut_off_switch_loses_first_sealed_frame`.
+A switch without reflectors gets no attachment record, so it lost one frame for a restarted peer: 10 and 12 of 20 switches did in `cut_off_switch_loses_first_sealed_frame`.
 The others had been among the witnesses of the restarted one. Two remedies were not built:
 
 - A handshake before each datagram for an idle peer, while there is no reflector. Every sparse flow and broadcast would take another round trip and three more datagrams throughout an outage.
 - Sending the datagram again when the peer's hello names it. The old process may have delivered it, and a replayed recording would ask for the same.
+
+The repair is at the other end. The restarted switch knows which switches no reflector hears, and starts the handshakes with those, in 8 rounds of 250 ms. A healthy fabric sends nothing more.
+A cut-off switch that has no data path to it during those 2 s, and gets one before it gets a reflector, still loses one datagram.
 
 Those runs used 3.2 to 3.3 cores sealed and 3.0 to 3.3 unsealed, but so near saturation that says little. The reference fabric has not been run sealed.

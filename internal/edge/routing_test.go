@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/timing"
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
@@ -171,7 +172,6 @@ func TestPrefixFlowsAreSpreadAndStable(t *testing.T) {
 	}
 }
 
-// The lab's IPs are unique across networks, so its checker cannot detect a lookup that ignores the network.
 func TestEqualAddressesAreRoutedInTheSendersNetwork(t *testing.T) {
 	const blueSenderVNI, blueReceiverVNI = routedVNI + 1, routedVNI + 2
 	f := newRoutingFixture(t, remoteRack)
@@ -200,13 +200,24 @@ func TestEqualAddressesAreRoutedInTheSendersNetwork(t *testing.T) {
 }
 
 // The VNI may have been removed from the network, and given to another tenant.
-func TestCutOffSwitchRoutesNothingForUnknownSender(t *testing.T) {
+func TestCutOffSwitchRoutesOnlyForSendersThatPrecedeItsIsolation(t *testing.T) {
+	const isolationTime = 5 * time.Second
 	f := newRoutingFixture(t, localRack)
 	f.edge.HandleDisconnect(f.Now, f.reflector.Connection)
-	f.RunFor(5 * time.Second)
-	frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: localMAC + 100, DestinationMAC: vrf.GatewayMAC, SourceIP: senderIP + 1, DestinationIP: receiverIP})
-	f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, frame))
-	if sent := f.findOutput(routedVNI); sent != nil || f.routePacket(receiverIP) == nil {
-		t.Errorf("the switch sent %+v for the unknown sender, expected only the packet of localMAC", sent)
+	f.RunFor(isolationTime)
+	for age, isExpected := range map[time.Duration]bool{
+		0: false, isolationTime - time.Second: false, isolationTime + timing.NetworkRecordDelay/2: false, packet.RestoredLocationEpoch: false,
+		isolationTime + 2*timing.NetworkRecordDelay: true,
+	} {
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, LastSeen: packet.LastSeen{Epoch: 1, LocationEpoch: age},
+			Frame: packet.AppendUDP(nil, &packet.UDP{SourceMAC: localMAC + 100, DestinationMAC: vrf.GatewayMAC, SourceIP: senderIP + 1, DestinationIP: receiverIP}),
+		}))
+		if isRouted := f.findOutput(routedVNI) != nil; isRouted != isExpected {
+			t.Errorf("the packet of a sender without a record, attached %v ago, is routed: %t, expected %t", age, isRouted, isExpected)
+		}
+	}
+	if f.routePacket(receiverIP) == nil {
+		t.Error("the packet of localMAC, which has a record, is not routed")
 	}
 }

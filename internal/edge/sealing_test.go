@@ -15,6 +15,8 @@ type handshakeTime fabric.Instant
 
 func (handshakeTime) ReportPossibleRestart(fabric.Endpoint) {}
 
+func (handshakeTime) StartHandshake(fabric.Endpoint) {}
+
 func (endedAt handshakeTime) GetHandshakeTime(fabric.Endpoint) fabric.Instant {
 	return fabric.Instant(endedAt)
 }
@@ -36,5 +38,24 @@ func TestHandshakeAnswersIsolationCheck(t *testing.T) {
 		if f.RunFor(time.Second); f.edge.paths.GetReach().IsMinority() == isDuringCheck {
 			t.Errorf("handshakes during the isolation check: %t, but the reach is %d", isDuringCheck, f.edge.paths.GetReach())
 		}
+	}
+}
+
+// helloCounts is a node.Sealing that counts the calls of StartHandshake.
+type helloCounts struct {
+	handshakeTime
+	byPeer map[fabric.Endpoint]int
+}
+
+func (counts helloCounts) StartHandshake(peer fabric.Endpoint) { counts.byPeer[peer]++ }
+
+func TestNewProcessStartsHandshakesOnlyWithUnreachableSwitches(t *testing.T) {
+	f, counts, cutOff := newFixture(t), helloCounts{byPeer: map[fabric.Endpoint]int{}}, peeringtest.NewIdentity(9)
+	f.edge.device.Sealing = counts
+	f.send(&wire.Attachments{Records: []fabric.Attachment{{Rack: otherRack, Switch: cutOff.RouterID, Sequence: 1, Endpoint: cutOff.Address, State: fabric.LinkUp}}})
+	f.RunFor(3 * time.Second)
+	count := counts.byPeer[cutOff.Address]
+	if f.RunFor(3 * time.Second); count < 2 || counts.byPeer[cutOff.Address] != count || len(counts.byPeer) != 1 {
+		t.Errorf("the hellos are %v after 6 s and %d after 3 s, expected several for %v within 3 s and no other", counts.byPeer, count, cutOff.Address)
 	}
 }

@@ -31,6 +31,7 @@ type Switch struct {
 	learner       learning.Learner
 	neighborCache learning.NeighborCache
 	router        irb.Router
+	handshakes    paths.StartHandshakes
 	// SizeProber serves operators.
 	SizeProber SizeProber
 	// client runs the replication protocol for the feeds and the tenant segments.
@@ -202,6 +203,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	deadline = min(deadline, s.paths.AdvanceRemovals(now, gracePeriod))
 	s.feeds.AdvanceRacks()
 	s.feeds.AdvanceReplica(now)
+	s.handshakes.Advance(now, &s.paths)
 	deadline = min(deadline, s.router.Advance(now))
 	s.releaseAwaitingFrames(now)
 	deadline = min(deadline, s.tenants.AdvanceScans(now))

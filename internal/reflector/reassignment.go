@@ -7,14 +7,12 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/timing"
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
 // A switch that has missed the removal of a subnet or a network routes its VNI in the former network, for any VM that moves into its racks.
 // So no other network gets the VNI until every switch has the removal (journal/routing-isolation.md).
-
-// reassignmentDelay is the time in which a record reaches a reachable switch and its racks, or that switch becomes unreachable.
-const reassignmentDelay = time.Second
 
 // switchContact is the history of one switch's reachability, in fabric time.
 type switchContact struct {
@@ -42,8 +40,8 @@ func (service *networkService) noteReachability(now fabric.Instant, previous []f
 		return
 	}
 	for _, id := range fabric.SubtractSorted(previous, r.topology.Reachable) {
-		if time.Duration(at-service.contacts[id].reachableAt) >= reassignmentDelay {
-			service.contacts[id] = switchContact{informedUntil: at - fabric.Timestamp(reassignmentDelay)}
+		if time.Duration(at-service.contacts[id].reachableAt) >= timing.NetworkRecordDelay {
+			service.contacts[id] = switchContact{informedUntil: at - fabric.Timestamp(timing.NetworkRecordDelay)}
 		}
 	}
 }
@@ -69,7 +67,7 @@ func (change *NetworkChange) checkReassignment(now fabric.Instant, record *vrf.R
 	if releasedAt == 0 {
 		return nil
 	}
-	if time.Duration(at-releasedAt).Abs() < reassignmentDelay {
+	if time.Duration(at-releasedAt).Abs() < timing.NetworkRecordDelay {
 		return fmt.Errorf("%w: another network has just given up VNI %d", node.ErrNotReady, vni)
 	}
 	if change.isForced {
@@ -81,7 +79,7 @@ func (change *NetworkChange) checkReassignment(now fabric.Instant, record *vrf.R
 		case !service.reflector.IsSwitchReachable(id):
 			return fmt.Errorf("%w: switch %v is unreachable, and may still route VNI %d in its former network: "+
 				"use another VNI, repeat the call when the switch is back or retired, or force it if every unreachable switch is off", vrf.ErrConflict, id, vni)
-		case time.Duration(at-contact.reachableAt).Abs() < reassignmentDelay:
+		case time.Duration(at-contact.reachableAt).Abs() < timing.NetworkRecordDelay:
 			return fmt.Errorf("%w: switch %v has just reconnected, and may still route VNI %d in its former network", node.ErrNotReady, id, vni)
 		}
 	}

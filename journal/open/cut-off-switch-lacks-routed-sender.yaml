@@ -1,4 +1,4 @@
-# Seed 191 of --focus dense --routing. Cut-off switches lack the records of some senders, and drop their routed packets (journal/routing-isolation.md).
+# Seed 191 of --focus dense --routing. Cut-off switches lack the records of some senders, and must route their packets (journal/routing-isolation.md).
 seed: 191
 topology:
     sites: 1

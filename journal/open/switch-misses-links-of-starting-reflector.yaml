@@ -1,5 +1,5 @@
 # A reflector omits the working links from its answer to a switch, and serves by its first status. A switch that does not ask again
-# has final_mismatches in timing stream 0. The isolated_drops are those of cut-off-switch-lacks-routed-sender.
+# has final_mismatches in timing stream 0.
 seed: 192
 topology:
     sites: 1

@@ -108,6 +108,8 @@ type Environment struct {
 type Sealing interface {
 	// ReportPossibleRestart tells that the process at peer may lack its keys.
 	ReportPossibleRestart(peer fabric.Endpoint)
+	// StartHandshake sends a hello to peer, unless this process has a session with it.
+	StartHandshake(peer fabric.Endpoint)
 	// GetHandshakeTime returns when the last handshake with peer ended, or zero. An earlier datagram may have waited until then.
 	GetHandshakeTime(peer fabric.Endpoint) fabric.Instant
 }

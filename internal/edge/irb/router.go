@@ -6,6 +6,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/timing"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/forwarding"
@@ -83,17 +84,21 @@ func (r *Router) findNetwork(from origin) vrf.NetworkID {
 
 // RouteFrame handles p, a frame from the rack of l to the gateway's MAC.
 func (r *Router) RouteFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
-	if tenant := r.Tenants.Find(p.VNI); !r.IsOnline && r.HasTable && !hasRecord(tenant, packet.GetSource(p.Frame)) {
-		// A VM from after the loss of the reflectors may belong to a later tenant of this VNI.
+	if !r.IsOnline && r.HasTable && !r.precedesIsolation(now, p) {
 		r.dropFrame(now, p.Frame, node.DropNoRoute)
 		return
 	}
 	r.route(now, &request{origin: origin{vni: p.VNI, rack: l.Rack}, frame: p.Frame, arrivedAt: now})
 }
 
-func hasRecord(tenant *tenants.Segment, mac fabric.MAC) (isKnown bool) {
-	if tenant != nil {
-		_, isKnown = tenant.Get(mac)
+// precedesIsolation reports whether the sender of p was in its tenant segment while the switch still received the records of networks.
+// A later VM may belong to a later tenant of that VNI. The evidence is the sender's record, or the time of its attach, which its rack reports.
+func (r *Router) precedesIsolation(now fabric.Instant, p *packet.Packet) (isKnown bool) {
+	if age := p.LastSeen.LocationEpoch; age < packet.RestoredLocationEpoch && now.Add(timing.NetworkRecordDelay-age) <= r.ExchangedAt {
+		return true
+	}
+	if tenant := r.Tenants.Find(p.VNI); tenant != nil {
+		_, isKnown = tenant.Get(packet.GetSource(p.Frame))
 	}
 	return isKnown
 }

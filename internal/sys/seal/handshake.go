@@ -134,10 +134,7 @@ func (layer *Layer) receiveHandshake(now fabric.Instant, from fabric.Endpoint, m
 
 // answerHello installs created, which this node uses only once the initiator has. So a replayed hello changes no working key.
 func (layer *Layer) answerHello(from fabric.Endpoint, secret *Secret, created *session, hello []byte) {
-	initiator := layer.findPeer(from)
-	if initiator == nil {
-		initiator = layer.addPeer(from)
-	}
+	initiator := layer.findOrAddPeer(from)
 	for _, earlier := range initiator.Sessions {
 		if earlier != nil && len(earlier.Reply) == handshakeSize && bytes.Equal(earlier.Reply[initiatorOffset:responderOffset], hello[initiatorOffset:responderOffset]) {
 			layer.sendHandshake(from, earlier.Reply)

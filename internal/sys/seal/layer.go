@@ -106,10 +106,7 @@ func (layer *Layer) Send(channel node.Channel, to fabric.Endpoint, payload []byt
 		layer.SendInFlow(channel, to, payload, packet.HashDatagramFlow(payload))
 		return
 	}
-	target := layer.findPeer(to)
-	if target == nil {
-		target = layer.addPeer(to)
-	}
+	target := layer.findOrAddPeer(to)
 	current := target.getSendingSession()
 	if target.mayHaveRestarted && layer.getNow().Sub(target.heardAt) > maxActiveSilence {
 		current = nil

@@ -78,6 +78,13 @@ func (target *peer) getSendingSession() *session {
 	return nil
 }
 
+func (layer *Layer) findOrAddPeer(endpoint fabric.Endpoint) *peer {
+	if found := layer.findPeer(endpoint); found != nil {
+		return found
+	}
+	return layer.addPeer(endpoint)
+}
+
 func (layer *Layer) addPeer(endpoint fabric.Endpoint) *peer {
 	added := &peer{Endpoint: endpoint, IsRack: layer.settings.Racks[endpoint], LatestIndexes: [2]uint8{1, 3}}
 	layer.peers[endpoint] = added
@@ -119,6 +126,16 @@ func (layer *Layer) confirmSession(now fabric.Instant, target *peer, index uint8
 func (layer *Layer) ReportPossibleRestart(endpoint fabric.Endpoint) {
 	if target := layer.peers[endpoint]; target != nil {
 		target.mayHaveRestarted = true
+	}
+}
+
+// StartHandshake implements node.Sealing.
+func (layer *Layer) StartHandshake(endpoint fabric.Endpoint) {
+	if layer.settings.Mode == config.SealingOff {
+		return
+	}
+	if target := layer.findOrAddPeer(endpoint); target.getSendingSession() == nil {
+		layer.sendHello(layer.getNow(), target, layer.secretIDs)
 	}
 }
 
