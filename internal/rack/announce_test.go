@@ -303,6 +303,23 @@ func TestRackAnnouncesToASwitchThatWasAbsentWhenTheReflectorsReturned(t *testing
 	}
 }
 
+func TestRackAnnouncesToASwitchThatWasStartingWhileASiblingServed(t *testing.T) {
+	rounds := []string{"0s GARP", "400ms GARP"}
+	f := newFixture(t, []config.VM{makeVM(1, false)})
+	f.Links[1].Session.SetAdminDown(true)
+	f.Links[2].Session.SetAdminDown(true)
+	f.expectOutputs(recentArrivalAge)
+	f.Links[1].Session.SetDiagnostic(bfd.MisconnectivityDefect)
+	f.Links[1].Session.SetAdminDown(false)
+	f.expectOutputs(time.Second)
+	f.host.AnnounceAll(f.Now)
+	f.acceptFrames(f.expectOutputs(time.Second, rounds...)...)
+	f.Links[0].Session.SetAdminDown(true)
+	f.expectOutputs(time.Second)
+	f.Links[1].Session.SetDiagnostic(bfd.NoDiagnostic)
+	f.acceptFrames(f.expectOutputs(time.Second, rounds...)...)
+}
+
 func makeRacks(rackCount, vmsPerRack int) [][]config.VM {
 	racks := make([][]config.VM, rackCount)
 	for index := range rackCount * vmsPerRack {
