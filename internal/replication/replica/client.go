@@ -150,7 +150,7 @@ func (c *Client) Leave(imported *Import) bool {
 		f.left = append(f.left, imported.VNI())
 	}
 	imported.subscribed, imported.queued = 0, 0
-	c.left.add(imported)
+	c.left.add(imported, imported.Segment)
 	c.endPartial(imported)
 	return true
 }

@@ -158,7 +158,7 @@ func (f *Feed) sendCopies(isFlush bool) {
 		}
 		if (imported.confirmed|imported.offered)&f.bit == 0 && !imported.IsEmpty() {
 			imported.unswept |= f.bit
-			imported.offered, offers = imported.offered|f.bit, append(offers, imported.summarize())
+			imported.offered, offers = imported.offered|f.bit, append(offers, c.left.findCopy(imported.VNI(), imported).summarize())
 		}
 	}
 	if f.unsent = nil; len(copies) > 0 {
@@ -180,9 +180,10 @@ func (f *Feed) SendAnswers() (cost int) {
 	c, queue := f.client, f.selectQueue(provenJoinPriority)
 	f.stateWatermark()
 	_, cost = f.sendChunk(queue, &c.chunk, func(vni fabric.VNI) (source answerSource) {
-		if imported := c.host.FindImport(vni); imported == nil || !imported.isComplete {
-			source = answerSource{segment: c.left.find(vni), isPartial: true}
-		} else if source = (answerSource{segment: &imported.Table, isPartial: imported.unswept&f.bit == 0 || imported.partial != nil}); c.isBehind(imported) {
+		imported := c.host.FindImport(vni)
+		if source.segment = c.left.findCopy(vni, imported); imported == nil || !imported.isComplete {
+			source.isPartial = true
+		} else if source.isPartial = imported.unswept&f.bit == 0 || imported.partial != nil; c.isBehind(imported) {
 			source.unverifiedBelow, source.origin, source.isPartial = c.watermark, imported.getOrigin(), true
 		}
 		return source

@@ -190,7 +190,7 @@ func (partial *partialTable) watchIP(ip fabric.IPv4) {
 }
 
 // dropInherited reduces a table that has been whole to the records of this switch's racks. As for Leave, every reflector must have
-// the others, so that no later lookup is answered with an older one.
+// the others, and they remain as a copy, so that no later lookup is answered with an older one.
 func (c *Client) dropInherited(now fabric.Instant, imported *Import) {
 	isUnproven := func(f *Feed) bool {
 		_, isPulling := f.pulls[imported.VNI()]
@@ -199,7 +199,9 @@ func (c *Client) dropInherited(now fabric.Instant, imported *Import) {
 	if imported.staging != nil || slices.ContainsFunc(c.feeds, isUnproven) {
 		return
 	}
-	partial, liveCount := imported.partial, imported.CountLive()
+	partial, liveCount, inherited := imported.partial, imported.CountLive(), table.NewSegment(imported.VNI())
+	mergeTable(&inherited, &imported.Segment)
+	c.left.add(imported, inherited)
 	isDropped := func(record *fabric.Address, _ bool) bool {
 		change := c.pending.find(record.Key)
 		if !record.IsWithdrawn() {
@@ -282,12 +284,7 @@ func (c *Client) commitFill(now fabric.Instant, imported *Import, st *staging) {
 	}
 	c.replaceHiddenAddresses(now, imported)
 	digest, resolved := st.table.GetRootDigest(), imported.Segment
-	for _, record := range listAddresses(&resolved, func(*fabric.Address) bool { return true }) {
-		st.table.Merge(&record)
-	}
-	for _, binding := range resolved.Bindings.List() {
-		st.table.MergeBinding(&binding)
-	}
+	mergeTable(&st.table, &resolved)
 	if st.table.GetRootDigest() != digest {
 		st.equal = 0
 	}

@@ -227,7 +227,6 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 	if isJoin {
 		imported.confirmed = st.equal
 		c.joiningCount--
-		c.left.deleteFunc(func(kept *leftTable) bool { return kept.VNI() == imported.VNI() })
 		if imported.partial != nil {
 			c.commitPartialJoin(now, imported, st)
 		} else {
@@ -236,6 +235,9 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 		}
 	} else if !isFill {
 		st.equal, imported.unswept = 0, 0
+	}
+	if imported.partial == nil {
+		c.left.deleteFunc(func(kept *leftTable) bool { return kept.VNI() == imported.VNI() })
 	}
 	for _, f := range c.feeds {
 		if p := f.pulls[imported.VNI()]; p.next == joinRequest {
