@@ -10,7 +10,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A restarted node skips the far side of a partition | `join-waits-for-second-recovery` | |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
 | A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
-| A reflector serves without a copy that is in reach; a deleted address returns after the loss of both disks | `reflector-serves-without-copy-of-restarted-peer`, `deleted-address-returns-at-restarted-switch` | |
+| The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A migrant's frame passes a switch twice | | blackbox seed 9409, whose timing a seed does not fix |
 | A restart on a read-only disk | | lifecycle seeds 7305073 and 7305439. That model has no expected failures |
 | A restarted switch takes an older location | | exemption 1 of the checker |
@@ -27,7 +27,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
-| One late move under dense faults, not traced | `timeout-arrives-after-rack-returns` | |
 | Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
 

@@ -594,7 +594,7 @@
   file: internal/edge/learning/last_seen.go
   old: "step, resampledAt := own.GetStepBack()"
   new: "step, resampledAt := time.Duration(0), now"
-  test: internal/lab/sim TestSavedScenariosKeepEveryPromiseUnderOtherTiming/move-misordered-after-start-behind-long-delay
+  test: internal/edge/learning TestRelayOfAnUnknownSiblingIsDatedBackByTheLastStepBack
 - name: restored-vm-claims-before-a-notice
   file: internal/edge/learning/learn.go
   old: " && !t.awaitsRackDecision(&seen, &record)"
@@ -635,6 +635,29 @@
   old: "if !c.isCovered(l.answered) {"
   new: "if l.answered == 0 {"
   test: internal/lab/sim TestLookupAwaitsBothSidesOfAPartition
+- name: asked-switch-does-not-learn
+  file: internal/replication/replica/client_sweep.go
+  old: "f.needsRoutes = f.needsRoutes || !c.hasBeenComplete"
+  new: "_ = f.needsRoutes"
+  scenario: internal/lab/sim/testdata/restarted-switch-is-asked-without-fabric-time.yaml
+  violation: stale_overrides
+- name: asked-switch-gets-no-fabric-time
+  file: internal/replication/replica/server_unverified.go
+  old: " || s.unverifiedRecords.hasAskedSwitch"
+  new: ""
+  scenario: internal/lab/sim/testdata/restarted-switch-is-asked-without-fabric-time.yaml
+  violation: stale_overrides
+- name: inherited-records-are-no-copy
+  file: internal/replication/replica/client_partial.go
+  old: "c.left.add(imported, inherited)"
+  new: "_ = inherited"
+  scenario: internal/lab/sim/testdata/on-demand-switch-drops-the-only-copy.yaml
+  violation: stale_overrides
+- name: starting-switch-counts-as-informed
+  file: internal/rack/lag.go
+  old: "changed.isStarting && changed.session.IsUp()"
+  new: "isNewLink"
+  test: internal/rack TestRackAnnouncesToASwitchThatWasStartingWhileASiblingServed
 
 # Routing
 - name: router-takes-the-network-of-the-destination

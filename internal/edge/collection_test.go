@@ -246,6 +246,19 @@ func TestStartingSwitchAdvertisesItsRackBeforeItAnswersAMarkerThatNeedsRoutes(t 
 	}
 }
 
+func TestStartingSwitchLearnsOnceItIsAskedAboutItsRack(t *testing.T) {
+	for _, record := range []fabric.Address{remoteAddress, localAddress} {
+		f := newUnconnectedFixture()
+		f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+		f.send(&wire.Status{Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.UnverifiedRecords{Records: wire.Records{Addresses: []fabric.Address{record}}})
+		f.RunFor(settleTime)
+		f.announceVM()
+		if f.RunFor(time.Second); (len(f.reflector.Addresses) > 0) != (record == localAddress) {
+			t.Errorf("after an inquiry about rack %d the switch has sent %d routes", record.Rack, len(f.reflector.Addresses))
+		}
+	}
+}
+
 func TestUnacknowledgedRouteIsNotResentBehindTheWatermark(t *testing.T) {
 	f := newConvergedFixture(t)
 	f.announceVM()

@@ -17,7 +17,7 @@ func (v *recovery) holdRecovery(now fabric.Instant) {
 	// Restarted switches need fabric time to raise their links, which this reflector or another may wait for.
 	isAwaited := func(m *member) bool { return !m.replica.HasEverBeenFlushed() && !m.replica.IsSkipped() }
 	isLost := v.isEveryTableLost()
-	if !r.clock.IsEstablished() && (isLost && !r.clock.IsProvisional() || (isLost || r.server.NeedsRoutes()) && !slices.ContainsFunc(r.members, isAwaited)) {
+	if !r.clock.IsEstablished() && (isLost && !r.clock.IsProvisional() || (isLost || r.server.AwaitsRacks()) && !slices.ContainsFunc(r.members, isAwaited)) {
 		r.timekeeper.establishClock(now)
 	}
 	if !v.isServing {

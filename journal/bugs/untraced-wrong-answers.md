@@ -82,8 +82,8 @@ The README's rate is that of 9b0f4c1 and 0195e3b together, 22 in 30,000.
 | 2,000 dense seeds from 530,000,000 | 1 wrong answer; 63 with missed deadlines only (3.2%) |
 | 10,000 seeds of `TestLifecycleModel` from 7,300,000 | 2 fail |
 
-None is traced, and no fix was attempted.
+The seeds of the simulator were [traced later](../asked-racks-and-dropped-copies.md).
 
 - Dense seed 530001983 is `open/reflector-serves-without-copy-of-restarted-peer`. Dense seed 2096, from another run, is `open/deleted-address-returns-at-restarted-switch`. Both shrunk scenarios also fail at addb8939.
 - Lifecycle seeds 7305073 and 7305439 both activate a port on a read-only disk, and then restart its process. In the first the port ends `superseded` although its guest runs; in the second a reflector goes back to that rack after a later move. They were not run at an earlier commit.
-- `--focus on_demand --routing --seed 7700161` had `final_mismatches`, and passes at a later commit without a known fix.
+- `--focus on_demand --routing --seed 7700161` had `final_mismatches`, by an error of the checker.

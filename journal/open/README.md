@@ -10,7 +10,7 @@
 | `deleted-address-returns-from-old-disks`, `deleted-address-returns-from-a-gap`, `denial-precedes-route-of-moved-address` | [old records without evidence](../collection-evidence.md#what-remains) |
 | `join-skips-side-between-two-partitions` | a [skipped source](../collection-evidence.md#what-remains) |
 | `timeout-precedes-the-address-timeout` | [not found](../collection-evidence.md#fresh-seeds) |
-| `timeout-arrives-after-rack-returns` | one late move in 5 of 30 timing streams, which is [not traced](../review-of-checker-and-tests.md) |
+| `timeout-arrives-after-rack-returns`, `deleted-address-returns-at-restarted-switch`, `reflector-serves-without-copy-of-restarted-peer` | [starting switches, and a denial of a moved VM](../asked-racks-and-dropped-copies.md) |
 | `siblings-restart-in-control-partition` | siblings that restart in a partition do not know each other, and relay no announcement |
 | `reconnection-at-long-round-trip`, `split-rack-announces-on-one-link`, `last-known-path-with-slow-reflectors`, `rack-prefers-slow-switch-without-path`, `failover-at-long-round-trip`, `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | [missed deadlines](../bugs/open-forwarding-deadlines.md), K49 to K60 |
 | `time-jumps-back-after-holdover` | [K3](../bugs/k03-fabric-time-jumps-back.md): no node has kept fabric time |

@@ -1,4 +1,4 @@
-# Dense seed 2096: after the loss of both disks and a restart, switches point to the racks of deleted VMs again. Not traced.
+# Dense seed 2096: after the loss of both disks and a restart, an old disk has deleted VMs of racks whose switches have restarted.
 seed: 2096
 topology:
     sites: 1

@@ -1,4 +1,4 @@
-# Dense seed 530001983: a reflector serves without addresses that a reflector in reach has. Not traced.
+# Dense seed 530001983: an old disk has the only records of VMs that have moved to a rack without a link, and their former rack denies them.
 seed: 530001983
 topology:
     sites: 2

@@ -49,7 +49,7 @@ type feedSession struct {
 	markerIDs []uint64
 	// flushed has this feed, and those whose reflector had been flushed at its last marker.
 	flushed feedMask
-	// needsRoutes is wire.Marker.NeedsRoutes of any marker before the switch was complete.
+	// needsRoutes follows a wire.Marker.NeedsRoutes, or an inquiry about a local rack, before the switch was complete.
 	needsRoutes bool
 	// hasVerifiedJoins follows the first marker that needs routes, at any time.
 	hasVerifiedJoins bool
@@ -184,7 +184,7 @@ func (f *Feed) IsComplete() bool { return f.readiness.IsComplete }
 func (f *Feed) NeedsRoutes() bool { return f.needsRoutes }
 
 // HasAskedForRoutes is NeedsRoutes, also for a switch that has a table.
-func (f *Feed) HasAskedForRoutes() bool { return f.hasVerifiedJoins }
+func (f *Feed) HasAskedForRoutes() bool { return f.hasVerifiedJoins || f.needsRoutes }
 
 // IsSynchronized reports whether the reflector is complete, and every complete import has all of its records.
 func (f *Feed) IsSynchronized() bool {

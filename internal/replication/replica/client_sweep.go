@@ -92,6 +92,8 @@ func (f *Feed) answerInquiry(now fabric.Instant, message *wire.UnverifiedRecords
 			record.withdrawFromImport(now, c, imported)
 			c.revokeConfirmations(imported, ^feedMask(0))
 		case !message.IsMerged && isLocal && !isWithdrawn:
+			// The reflector takes the rack's silence for a denial, and a starting switch waits for its decision. So it must learn now.
+			f.needsRoutes = f.needsRoutes || !c.hasBeenComplete
 			if imported = c.findImport(now, address.VNI, address.Rack); imported != nil {
 				c.host.VerifyAddress(now, imported, &address.Address)
 			}

@@ -40,6 +40,8 @@ type unverifiedRecords struct {
 	hasOwnRecords bool
 	// denied holds the unverified records that their racks have denied, until releaseDenials.
 	denied map[unverifiedKey]*suspicion
+	// hasAskedSwitch follows the first inquiry to a switch, for this reflector or another.
+	hasAskedSwitch bool
 }
 
 // suspicion is the state of one unverified record.
@@ -67,6 +69,9 @@ type suspicion struct {
 func (s *Server) HasUnverifiedRecords() bool {
 	return len(s.unverifiedRecords.byKey) > s.unverifiedRecords.postponedCount
 }
+
+// AwaitsRacks reports whether a recovery depends on what the racks announce: by NeedsRoutes, or for the decision on an old record.
+func (s *Server) AwaitsRacks() bool { return s.NeedsRoutes() || s.unverifiedRecords.hasAskedSwitch }
 
 // IsWhole reports whether the table has recovered, and lacks none of its own old records.
 func (s *Server) IsWhole() bool {
@@ -213,6 +218,7 @@ func (unverified *unverifiedRecords) sendInquiry(records []unverifiedRecord, ori
 		}
 		if !inquiry.IsEmpty() {
 			p.transport.Send(&inquiry)
+			unverified.hasAskedSwitch = unverified.hasAskedSwitch || !p.isReflector
 		}
 	}
 }
@@ -317,7 +323,8 @@ func (unverified *unverifiedRecords) reviewUnverifiedRecords(now fabric.Instant)
 	if !s.HasUnverifiedRecords() {
 		s.isReadinessDue, unverified.hasOwnRecords, interval = s.isReadinessDue || unverified.hasOwnRecords, false, idleReviewInterval
 		if clear(unverified.hasRack); len(unverified.byKey) == 0 {
-			*unverified, s.isReadinessDue = unverifiedRecords{server: s, reviewedAt: unverified.reviewedAt, denied: unverified.denied}, s.isReadinessDue || unverified.byKey != nil
+			s.isReadinessDue = s.isReadinessDue || unverified.byKey != nil
+			*unverified = unverifiedRecords{server: s, reviewedAt: unverified.reviewedAt, denied: unverified.denied, hasAskedSwitch: unverified.hasAskedSwitch}
 		}
 	}
 	if unverified.unreviewedCount == 0 && now.Sub(unverified.reviewedAt) < interval {

@@ -1,0 +1,63 @@
+# Three gaps between a rule and its witness
+
+## Problem
+
+Fresh seeds had left two wrong answers and one late move without a cause. Each rule below relied on a node that, in one state, did not do its part.
+
+## A rack that is asked through a starting switch
+
+Dense seed 2096 shrinks to three faults. Both reflectors lose their disks, which leaves a gap. Later one of them returns with a disk from before that, while the switches of two racks restart.
+Its old records go to their racks for a decision. But no reflector had established its clock, so the restarted switches had no fabric time and kept their links down, and they wait for that decision.
+
+- A rack whose links the reflector knew as down counted as absent, so its deleted addresses returned after 500 ms.
+- A rack whose links were still up in the records of the switches' earlier processes counted as answering. It "denied" every record after 1.5 s, without having been asked. That lost nothing in this seed, because the other reflector had the live ones.
+
+The same deadlock had been solved for a lost table, by markers that need routes. Those are sent only while no reflector in reach is verified.
+Now an inquiry does the same: the reflector that sends one to a switch establishes its clock, and a starting switch that is asked about its own rack follows that clock and learns.
+
+| change, in this order | shrunk seed, wrong | `open/deleted-address-returns-at-restarted-switch`, wrong |
+|---|---|---|
+| none | 9 of 16 | 9 of 16 |
+| the switch learns once it is asked | 9 of 16 | 8 of 16 |
+| the reflector establishes its clock | 12 of 30 | 10 of 30 |
+| the switch polls that clock | 0 of 30 | 0 of 30 |
+
+The first guess was the known case of a rack without a witness. Its proof assumes that the rack has no link whatever the nodes do, and here the nodes withheld the link.
+Not built: to store the racks' answers on disk, or to count only an explicit RackDenial. The second would remove the inference from a link's record, at the cost of repeated inquiries.
+
+## A table that becomes on demand
+
+`--focus on_demand --seed 640300263`. A switch drops the records that it has inherited from its whole table, once every reflector has them. Every reflector then restarts from an old disk,
+and the next lookup returns an earlier location than the switch has held. Leaving a tenant segment has the same risk, and keeps the last table as a copy. The drop had taken over only the first half of that rule.
+
+| option | result |
+|---|---|
+| never drop | deletes a mechanism, but keeps 4,096 keys per large tenant segment in the filter of every session after a cold start. Rejected by that estimate |
+| use the dropped record as a lower bound of the lookup | the reflectors take no copy after their recovery, so a record whose tombstone they have lost would stay for ever. Rejected by reasoning |
+| keep it as a left table, and offer that beside the partial one | 17 of 60 seeds lost addresses: a later offer of a tenant segment replaces the earlier one |
+| offer and answer with the union of both (chosen) | 0 of 60 wrong, against 19 |
+
+A partial join now keeps the left tables too, until the table is whole or the watermark passes them. The cost is about `lookup_threshold` records per tenant segment, for one retention.
+
+## A link that was new while a sibling served
+
+`open/timeout-arrives-after-rack-returns` had one late move in 2 of 30 timing streams. A switch raised its link at the lowest rank, without a table, and ignored the announcements that its sibling accepted.
+The sibling restarted, and the reflectors lost the address. When the first switch got its table, the rack had forgotten that its link was new, because it had had an active link since. So it announced only recent VMs.
+
+A link now stays new until it leaves the lowest rank: 0 of 40 streams. The alternative, a request by the switch at its first table, would announce every VM twice in the restart of a site.
+
+## Seeds of kinds that have a proof
+
+| seed | kind |
+|---|---|
+| dense 530001983 (`open/reflector-serves-without-copy-of-restarted-peer`), 640001379 | [a rack denies a VM that has moved](indistinguishable-histories.md#a-rack-denies-a-vm-that-has-moved) to a rack without a link. The only record is from an old disk |
+| dense 640001472; dense with routing 640100058 | [a deleted address whose rack has no witness](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness): the rack's switches are down, or its only link is |
+
+The checker excuses the first kind if the disk is old, by item 7. It counts these two because the reflector restarts once more, with that same disk kept, before it has committed anything. The checker was left as it is.
+
+`--focus on_demand --routing --seed 7700161` was an error of the checker, which e49ca1af removed: it did not count a subnet's bindings towards the threshold. With that line reverted, the seed fails again.
+
+## Not fixed: a join waits for a denial
+
+`open/discarded-disk-serves-before-the-rack-announces` is late in 8 of 30 streams. A serving reflector finds its disk old, and a join waits 1.6 s, because a rack's denial takes 1.5 s and the deadline of a move is 1 s.
+In stream 7 the joined tenant segment has no record that needs a denial, so serving each tenant segment after its own decisions would pass it. That needs markers and Readiness per tenant segment, and was not built.
