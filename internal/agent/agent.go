@@ -20,7 +20,7 @@ import (
 // Each operation takes its VM's lock, validates, saves the state that it will produce, and only then changes the
 // rack. docs/hosts.md has the table of states and operations.
 
-// A wait polls at doubling intervals.
+// A wait polls at intervals that grow by a quarter, which bounds the delay that polling adds.
 const firstPollInterval, maxPollInterval = 500 * time.Microsecond, 20 * time.Millisecond
 
 // Loop is the event loop that owns the rack.Host.
@@ -260,7 +260,7 @@ func (agent *Agent) WaitForVM(ctx context.Context, request api.WaitRequest) (api
 
 // pollLoop calls isDone on the loop until it returns true or an error, or until it has run once after deadline.
 func (agent *Agent) pollLoop(ctx context.Context, deadline time.Time, isDone func(fabric.Instant) (bool, error)) error {
-	for interval := firstPollInterval; ; interval = min(2*interval, maxPollInterval) {
+	for interval := firstPollInterval; ; interval = min(interval+interval/4, maxPollInterval) {
 		isLate := time.Now().After(deadline)
 		if isFinal, err := callOnLoop(agent.loop, isDone); isFinal || isLate || err != nil {
 			return err

@@ -62,13 +62,13 @@ type Parameters struct {
 	// More than MaxUnaskedRelayCount relays first ask the peer for its receipts, which cost as much as that many.
 	MaxUnaskedRelayCount int
 
-	// BarrierInterval groups routes for acknowledgement, on a switch and between reflectors.
+	// BarrierInterval groups routes for acknowledgement, on a switch and between reflectors, while an earlier group is unanswered.
 	BarrierInterval time.Duration
 	// ReplicaTimeout is how long a barrier waits for one reflector's disk before it asks the next.
 	ReplicaTimeout time.Duration
 	// A route that has not returned after ResendDelay is sent again. For unacknowledged addresses that time then doubles.
 	ResendDelay time.Duration
-	// A reflector commits every AwaitedCommitInterval while a barrier waits, and else, or after a failure, every IdleCommitInterval.
+	// A reflector commits at least every AwaitedCommitInterval while a barrier waits, and else, or after a failure, every IdleCommitInterval.
 	AwaitedCommitInterval, IdleCommitInterval time.Duration
 	// SessionDelay is how long a starting reflector waits for its sessions. Its reachable set then counts, and it
 	// compares tables with the switches although its mesh is incomplete.

@@ -80,7 +80,7 @@ func (s *Set) FlushAdvertisements(now fabric.Instant) {
 	isRetryDue := a.retryAt != 0 && now >= a.retryAt
 	isResendDue := len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, s.Parameters.ResendDelay)
 	// The answer to a Barrier is about the routes since the previous one, so no resent batch may separate the two.
-	if a.sentCount = len(a.open); a.sentCount > 0 && (now >= a.nextBarrierAt || isRetryDue || isResendDue) {
+	if a.sentCount = len(a.open); a.sentCount > 0 && (len(a.batches) == 0 || now >= a.nextBarrierAt || isRetryDue || isResendDue) {
 		a.nextBarrierAt = now.Add(s.Parameters.BarrierInterval)
 		s.advertiser.closeBatch(now)
 		for _, f := range s.list {

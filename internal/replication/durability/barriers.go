@@ -156,7 +156,7 @@ func (b *Barriers[S]) Answer(now fabric.Instant, mesh []S, isServing bool, recov
 	for ; len(b.fromMesh) > 0 && b.config.Disk.IsStored(b.fromMesh[0].position); b.fromMesh = b.fromMesh[1:] {
 		b.fromMesh[0].peer.Send(&wire.BarrierAck{ID: b.fromMesh[0].id})
 	}
-	if len(b.open) > 0 && now >= b.nextGroupAt {
+	if len(b.open) > 0 && (len(b.groups) == 0 || now >= b.nextGroupAt) {
 		b.closeGroups()
 		b.nextGroupAt = now.Add(b.config.Parameters.BarrierInterval)
 	}
@@ -188,6 +188,9 @@ func (b *Barriers[S]) Answer(now fabric.Instant, mesh []S, isServing bool, recov
 		}
 	}
 	b.groups = slices.DeleteFunc(b.groups, func(g group[S]) bool { return g.waiters == nil })
+	if len(b.groups) == 0 && len(b.open) > 0 {
+		return now
+	}
 	return deadline
 }
 

@@ -3,6 +3,8 @@
 package durability
 
 import (
+	"time"
+
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/tuning"
@@ -12,6 +14,10 @@ import (
 
 // MaxBatchRecords bounds the addresses, and the bindings, of one commit.
 const MaxBatchRecords = 1 << 15
+
+// pausePerRecord, for each record of a commit, separates it from the next one that a barrier waits for. Above 333 changes a second
+// each commit is larger than the one before, until the pause is AwaitedCommitInterval (journal/attach-latency.md).
+const pausePerRecord = 3 * time.Millisecond
 
 // Position counts the changes of addresses, in the order in which they are committed.
 type Position uint64
@@ -178,7 +184,7 @@ func (w *Writer) GetDeadline(isRecovered bool) fabric.Instant {
 	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords, w.networks.isAwaited:
 		interval = 0
 	case w.awaited > w.stored:
-		interval = w.parameters.AwaitedCommitInterval
+		interval = min(w.parameters.AwaitedCommitInterval, time.Duration(max(1, w.batchKeyCount))*pausePerRecord)
 	}
 	return w.lastCommitAt.Add(interval)
 }
