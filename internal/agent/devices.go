@@ -14,6 +14,7 @@ type Devices interface {
 	Inspect(location tap.Location) (tap.Description, error)
 	RecoverIdentity(location tap.Location, mac fabric.MAC) (tap.Identity, error)
 	Open(location tap.Location, expected tap.Identity) (Device, error)
+	Reopen(location tap.Location, expected tap.Identity) (Device, error)
 	RemoveOrphan(location tap.Location, identity tap.Identity)
 }
 
@@ -55,7 +56,15 @@ func (TAPDevices) RemoveOrphan(location tap.Location, identity tap.Identity) {
 
 // Open is tap.Open.
 func (devices TAPDevices) Open(location tap.Location, expected tap.Identity) (Device, error) {
-	device, err := tap.Open(location, expected)
+	return devices.wrapDevice(tap.Open(location, expected))
+}
+
+// Reopen is tap.Reopen.
+func (devices TAPDevices) Reopen(location tap.Location, expected tap.Identity) (Device, error) {
+	return devices.wrapDevice(tap.Reopen(location, expected))
+}
+
+func (devices TAPDevices) wrapDevice(device *tap.Device, err error) (Device, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -191,7 +191,7 @@ func (agent *Agent) expireOffer(name api.VMName, offer *api.VM) {
 // resumeVM needs the VM's lock. The VM has run here, so neither its MTU nor its admission is checked.
 func (agent *Agent) resumeVM(resumed *attachment) error {
 	if hasDevice(&resumed.origin.VM) {
-		if err := agent.reopenDevice(resumed); err != nil {
+		if err := agent.reopenDevice(resumed, agent.devices.Open); err != nil {
 			return err
 		}
 	}

@@ -91,10 +91,10 @@ func (agent restorer) restoreAttachment(saved savedVM) error {
 	restored, failure, next := &attachment{origin: saved, isRestored: true}, saved.Failure, saved.Standby
 	restored.origin.Standby = nil
 	if hasDevice(&saved.VM) && failure == "" {
-		err := agent.reopenDevice(restored)
+		err := agent.reopenDevice(restored, agent.devices.Reopen)
 		if err != nil && next != nil {
 			next.replaceDevice(&restored.origin)
-			next, err = nil, agent.reopenDevice(restored)
+			next, err = nil, agent.reopenDevice(restored, agent.devices.Reopen)
 		}
 		if err != nil {
 			failure = err.Error()
@@ -117,15 +117,17 @@ func (agent restorer) restoreAttachment(saved savedVM) error {
 	return nil
 }
 
-// reopenDevice opens the device that the VM has had before.
-func (agent *Agent) reopenDevice(attached *attachment) (err error) {
+// reopenDevice calls open for the device that the VM has had before.
+func (agent *Agent) reopenDevice(attached *attachment, open func(tap.Location, tap.Identity) (Device, error)) (err error) {
 	origin := &attached.origin
 	if origin.Identity == (tap.Identity{}) {
 		if origin.Identity, err = agent.devices.RecoverIdentity(getLocation(&origin.VM), origin.MAC); err != nil {
 			return err
 		}
+		// The device is from an earlier release, or has had another user.
+		open = agent.devices.Open
 	}
-	attached.device, err = agent.devices.Open(getLocation(&origin.VM), origin.Identity)
+	attached.device, err = open(getLocation(&origin.VM), origin.Identity)
 	return err
 }
 

@@ -261,7 +261,7 @@ func (migrator LocalMigrator) verifyStandby(attached *attachment) (hasEnded bool
 
 // restoreStandby precedes the loop. A standby that cannot be opened ends its migration.
 func (migrator LocalMigrator) restoreStandby(attached *attachment, saved *savedStandby) {
-	device, err := migrator.agent.devices.Open(saved.getLocation(), saved.Identity)
+	device, err := migrator.agent.devices.Reopen(saved.getLocation(), saved.Identity)
 	if err == nil {
 		if err = migrator.watchStandby(attached, &standby{savedStandby: *saved, device: device, isRestored: true}); err != nil {
 			device.Release(false)

@@ -78,6 +78,11 @@ func (devices *Devices) Open(location tap.Location, expected tap.Identity) (agen
 	}
 }
 
+// Reopen implements agent.Devices.
+func (devices *Devices) Reopen(location tap.Location, expected tap.Identity) (agent.Device, error) {
+	return devices.Open(location, expected)
+}
+
 // RemoveOrphan implements agent.Devices.
 func (*Devices) RemoveOrphan(tap.Location, tap.Identity) {}
 

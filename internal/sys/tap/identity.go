@@ -15,6 +15,8 @@ import (
 	"bilvane.example/evpn/api/fabric"
 )
 
+const macLength = 6
+
 // ErrOtherDevice means that a Location no longer names the device with the expected Identity.
 var ErrOtherDevice = errors.New("the name now belongs to another device or network namespace")
 
@@ -70,36 +72,40 @@ func Inspect(location Location) (Description, error) {
 
 // inspectDevice runs in the namespace of location.
 func inspectDevice(location Location) (description Description, err error) {
-	request, err := unix.NewIfreq(location.Name)
+	if description.Identity, err = findIdentity(location); err != nil {
+		return description, err
+	}
+	// The flags of SIOCGIFFLAGS would not do: they lack IFF_LOWER_UP, and IFF_RUNNING follows it only after up to a second.
+	link, err := netlink.LinkByIndex(description.Identity.Index)
 	if err != nil {
 		return description, err
 	}
+	attributes := link.Attrs()
+	description.MTU, description.IsDown, description.IsDisabled = attributes.MTU, attributes.RawFlags&unix.IFF_LOWER_UP == 0, attributes.RawFlags&unix.IFF_UP == 0
+	if !location.IsInterface && len(attributes.HardwareAddr) == macLength {
+		description.MAC = fabric.DecodeMAC(attributes.HardwareAddr)
+	}
+	return description, nil
+}
+
+// findIdentity runs in the namespace of location. Unlike a netlink request, it does not wait for the kernel's RTNL lock.
+func findIdentity(location Location) (Identity, error) {
+	request, err := unix.NewIfreq(location.Name)
+	if err != nil {
+		return Identity{}, err
+	}
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return description, err
+		return Identity{}, err
 	}
 	defer unix.Close(socket)
 	if err := unix.IoctlIfreq(socket, unix.SIOCGIFINDEX, request); err != nil {
 		if !location.IsInterface {
 			err = fmt.Errorf("%w; create it with 'ip tuntap add %s mode tap'", err, location.Name)
 		}
-		return description, err
+		return Identity{}, err
 	}
-	if description.Identity, err = readIdentity(int(request.Uint32())); err != nil {
-		return description, err
-	}
-	if description.IsDown, description.IsDisabled, err = readLinkState(description.Identity.Index); err != nil {
-		return description, err
-	}
-	if err := unix.IoctlIfreq(socket, unix.SIOCGIFMTU, request); err != nil {
-		return description, err
-	}
-	if description.MTU = int(request.Uint32()); location.IsInterface {
-		return description, nil
-	}
-	err = unix.IoctlIfreq(socket, unix.SIOCGIFHWADDR, request)
-	description.MAC = getHardwareAddress(request)
-	return description, err
+	return readIdentity(int(request.Uint32()))
 }
 
 // readIdentity returns the Identity of the interface with index in the thread's network namespace.

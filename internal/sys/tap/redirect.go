@@ -71,13 +71,15 @@ func (redirection *redirection) readFormerState() error {
 
 // removeFormerRedirection undoes Release for a TAP device that was a hypervisor's interface, and is now a guest itself.
 func removeFormerRedirection(identity Identity) error {
-	former, err := openRedirection(identity)
+	// It needs no netfilter socket, whose closing would take milliseconds for each guest's namespace.
+	handle, err := openHandle()
 	if err != nil {
 		return err
 	}
-	defer former.release()
-	if !former.wasRedirected {
-		return nil
+	defer handle.Close()
+	former := &redirection{namespaceSockets: &namespaceSockets{handle: handle}, guestIndex: identity.Index}
+	if err := former.readFormerState(); err != nil || !former.wasRedirected {
+		return err
 	}
 	former.remove()
 	return former.handle.LinkSetUp(newLink(identity.Index))
@@ -145,6 +147,9 @@ func (device *Device) connectLinks(guest netlink.Link) error {
 	if own.Attrs().Flags&net.FlagUp == 0 {
 		// This keeps the host's IPv6 silent on the device. It fails only on a host without IPv6.
 		_ = handle.LinkSetIP6AddrGenMode(own, addressGenerationNone)
+		// With IPv6, the kernel walks every route of the namespace at each change of the carrier, so that the exit and the
+		// start of a process are quadratic in its ports. That is the only cost if /proc/sys is read-only.
+		_ = os.WriteFile("/proc/sys/net/ipv6/conf/"+device.name+"/disable_ipv6", []byte("1"), 0)
 	}
 	if own.Attrs().MTU != guest.Attrs().MTU {
 		mtuErr = handle.LinkSetMTU(own, guest.Attrs().MTU)

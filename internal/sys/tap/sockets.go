@@ -1,7 +1,6 @@
 package tap
 
 import (
-	"errors"
 	"sync"
 
 	"github.com/vishvananda/netlink"
@@ -23,18 +22,31 @@ var (
 	socketsByInode = map[uint64]*namespaceSockets{}
 )
 
+// openHandle returns a socket of the thread's network namespace.
+func openHandle() (*netlink.Handle, error) {
+	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, err
+	}
+	if err := handle.SetSocketTimeout(netlinkTimeout); err != nil {
+		handle.Close()
+		return nil, err
+	}
+	return handle, nil
+}
+
 // acquireSockets runs in the network namespace with inode.
 func acquireSockets(inode uint64) (*namespaceSockets, error) {
 	socketsMutex.Lock()
 	defer socketsMutex.Unlock()
 	sockets := socketsByInode[inode]
 	if sockets == nil {
-		handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+		handle, err := openHandle()
 		if err != nil {
 			return nil, err
 		}
 		firewall, err := openHostFirewall()
-		if err = errors.Join(err, handle.SetSocketTimeout(netlinkTimeout)); err != nil {
+		if err != nil {
 			handle.Close()
 			firewall.close()
 			return nil, err

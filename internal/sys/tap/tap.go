@@ -4,11 +4,9 @@ package tap
 import (
 	"errors"
 	"fmt"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 )
 
@@ -33,18 +31,28 @@ type Device struct {
 
 // Open attaches to the existing device at location. It changes nothing unless that has the Identity expected.
 func Open(location Location, expected Identity) (*Device, error) {
+	return openDevice(location, expected, (*Device).setUp)
+}
+
+// Reopen is Open for a device that an earlier process of this rack had in use. It leaves the redirection of an
+// interface as that process had it, and Verify follows as before (journal/rack-handover.md).
+func Reopen(location Location, expected Identity) (*Device, error) {
+	return openDevice(location, expected, func(device *Device) error {
+		if device.resume() {
+			return nil
+		}
+		return device.setUp()
+	})
+}
+
+// openDevice calls open in the device's namespace.
+func openDevice(location Location, expected Identity, open func(*Device) error) (*Device, error) {
 	device := &Device{Identity: expected, location: location, name: location.Name, namespaceReference: location.NamespacePath}
 	_, err := openInNamespace(location.NamespacePath, func() (*Device, error) {
 		if err := device.checkIdentity(); err != nil {
 			return nil, err
 		}
-		if device.takeInherited() {
-			return device, nil
-		}
-		if location.IsInterface {
-			return device, device.openInterface()
-		}
-		return device, device.openTAP()
+		return device, open(device)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open %v: %w", location, err)
@@ -54,15 +62,22 @@ func Open(location Location, expected Identity) (*Device, error) {
 
 // checkIdentity runs in the device's namespace.
 func (device *Device) checkIdentity() error {
-	description, err := inspectDevice(device.location)
-	if err == nil && description.Identity != device.Identity {
+	identity, err := findIdentity(device.location)
+	if err == nil && identity != device.Identity {
 		return ErrOtherDevice
 	}
 	return err
 }
 
+func (device *Device) setUp() error {
+	if device.location.IsInterface {
+		return device.openInterface()
+	}
+	return device.openTAP()
+}
+
 func (device *Device) openTAP() error {
-	if _, err := inspectDevice(Location{Name: getOwnName(device.Identity.Index)}); err == nil {
+	if _, err := findIdentity(Location{Name: getOwnName(device.Identity.Index)}); err == nil {
 		return errors.New("another VM is attached to it as an interface")
 	}
 	if err := device.openDescriptor(); err != nil {
@@ -86,6 +101,11 @@ func (device *Device) openDescriptor() error {
 	if err := device.takeDescriptor(); err != nil {
 		return err
 	}
+	return device.enableOffloads()
+}
+
+// enableOffloads closes the descriptor if it fails.
+func (device *Device) enableOffloads() error {
 	// A persistent device keeps the header size of its previous user.
 	err := errors.Join(unix.IoctlSetPointerInt(device.Descriptor, unix.TUNSETVNETHDRSZ, packet.OffloadHeaderSize), unix.IoctlSetInt(device.Descriptor, unix.TUNSETOFFLOAD, offloads))
 	if err != nil {
@@ -118,12 +138,6 @@ func attachDescriptor(name string) (int, error) {
 		return 0, errors.Join(err, unix.Close(descriptor))
 	}
 	return descriptor, nil
-}
-
-// getHardwareAddress returns the result of SIOCGIFHWADDR.
-func getHardwareAddress(request *unix.Ifreq) fabric.MAC {
-	// Ifreq has no accessor for the address, which follows the name and the address family.
-	return fabric.DecodeMAC(unsafe.Slice((*byte)(unsafe.Pointer(request)), unsafe.Sizeof(*request))[unix.IFNAMSIZ+2:])
 }
 
 // Verify returns an error once the device or its network namespace has been deleted. It repairs a redirection that
