@@ -98,6 +98,8 @@ type VMStatus struct {
 	State VMState `json:"state"`
 	// Cause explains VMRefused and VMFailed.
 	Cause string `json:"cause,omitempty"`
+	// TargetRack is the destination of a prepared migration to another rack.
+	TargetRack fabric.RackID `json:"to_rack,omitempty"`
 	// NextDevice is the destination of a prepared migration within the rack.
 	NextDevice *Device `json:"next_device,omitempty"`
 	// IsDown means that the VM's interface is down or has no carrier, whatever the state of its address. Only ListVMs and ListPorts set it.

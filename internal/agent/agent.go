@@ -117,9 +117,6 @@ func (agent *Agent) takeSnapshot(name api.VMName) vmSnapshot {
 			snapshot.saved.State, snapshot.saved.Failure = attached.stateBeforeFailure, attached.failure
 		}
 	}
-	if status.State.IsActive() {
-		snapshot.saved.TargetRack, _ = agent.host.Migrator.GetDeparture(name.Rack, name.GetKey())
-	}
 	return snapshot
 }
 
@@ -220,6 +217,9 @@ func (agent *Agent) describeVM(status *rack.VMStatus) api.VMStatus {
 		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == api.VMInactive,
 	}}
 	result.SetMACs(status.MACs, status.VirtualMACs)
+	if status.State.IsActive() {
+		result.TargetRack, _ = agent.host.Migrator.GetDeparture(status.Rack, result.GetName().GetKey())
+	}
 	if attached := agent.attachments[result.GetName()]; attached != nil {
 		result.TAP, result.Interface, result.Namespace = attached.origin.TAP, attached.origin.Interface, attached.origin.Namespace
 		result.Policy, result.PortName = attached.origin.Policy, attached.origin.PortName

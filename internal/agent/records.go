@@ -30,8 +30,6 @@ type savedVM struct {
 	WasAttachedInactive bool         `json:"attached_inactive,omitempty"`
 	// IsConfigured means that the configuration has begun this location epoch, which ends if that no longer has the VM.
 	IsConfigured bool `json:"configured,omitempty"`
-	// TargetRack is the destination of a prepared migration.
-	TargetRack fabric.RackID `json:"to_rack,omitempty"`
 	// Standby is the destination of a prepared migration within the rack.
 	Standby *savedStandby `json:"standby,omitempty"`
 	// HasExpiredDeparture is rack.VMStatus.HasExpiredDeparture.

@@ -27,8 +27,9 @@ type vmOptions struct {
 	inventoryOptions
 	socketPath string
 	vm         api.VM
-	// nodes and host are nil without --inventory. host and client are those of the process of vm.Rack.
-	host   *operator.Node
+	// shouldAskAll is that of operator.PortSearch.
+	shouldAskAll bool
+	// nodes is nil without --inventory. client is that of the process of vm.Rack.
 	nodes  *operator.Fabric
 	client *client.Client
 }
@@ -49,12 +50,12 @@ func (options *vmOptions) openClient(command *cobra.Command, _ []string) (err er
 		options.client = client.NewUnix(options.socketPath)
 		return nil
 	}
-	// An update also looks for the VM's ports in every other rack.
-	options.isPartial = command.Flags().Changed("rack") && command.Name() != "update"
+	options.isPartial = true
 	options.nodes, err = options.openInventory(operator.Timeouts{Timeout: vmCallTimeout, StragglerTimeout: stragglerTimeout})
 	if err == nil && command.Flags().Changed("rack") {
-		if options.host, err = options.findHost(options.vm.Rack); err == nil {
-			options.client = options.host.Client
+		var host *operator.Node
+		if host, err = options.findHost(options.vm.Rack); err == nil {
+			options.client = host.Client
 		}
 	}
 	return err
@@ -239,15 +240,12 @@ func newVMListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "list", Short: "List the VMs of a rack process, with their states", Example: "  evpn vm list --admin rack.sock --vni 100", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if options.client == nil {
+				return options.listFabricVMs(command)
+			}
 			ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
 			defer cancel()
-			query := func(host *client.Client, ctx context.Context) ([]api.VMStatus, error) {
-				return host.ListPorts(ctx, options.getFilter())
-			}
-			if options.nodes != nil {
-				return options.listFabricVMs(command, query)
-			}
-			list, err := query(options.client, ctx)
+			list, err := options.client.ListPorts(ctx, options.getFilter())
 			if err != nil {
 				return err
 			}
@@ -255,25 +253,39 @@ func newVMListCommand() *cobra.Command {
 		},
 	}
 	options.addFlags(command)
+	options.addSearchFlag(command)
 	return command
 }
 
-func (options *vmOptions) listFabricVMs(command *cobra.Command, query operator.Query[[]api.VMStatus]) error {
-	hosts := options.nodes.ListNodes(api.RoleRack)
-	if options.client != nil {
-		hosts = []*operator.Node{options.host}
+func (options *vmOptions) addSearchFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&options.shouldAskAll, "all-racks", false,
+		fmt.Sprintf("ask every rack process of --inventory, also if it has more than %d", operator.MaxSearchedProcesses))
+}
+
+// searchPorts warns if it has not asked every rack process.
+func (options *vmOptions) searchPorts(command *cobra.Command, filter api.VMFilter) (operator.PortAnswers, error) {
+	ports, err := options.nodes.SearchPorts(command.Context(), operator.PortSearch{Filter: filter, KnownRacks: []fabric.RackID{options.vm.Rack}, ShouldAskAll: options.shouldAskAll})
+	if err == nil && ports.IsPartial {
+		command.PrintErrf("asked %d of %d rack processes, by the reflectors' records; --all-racks also finds an inactive or superseded port in another\n",
+			len(ports.Hosts), options.nodes.Inventory.CountRackProcesses())
 	}
-	answers, firstErr := operator.AskNodes(command.Context(), options.nodes, hosts, query)
-	if firstErr != nil && len(hosts) == 1 {
-		return firstErr
-	} else if err := operator.RequireAnyAnswer(answers); err != nil {
+	return ports, err
+}
+
+func (options *vmOptions) listFabricVMs(command *cobra.Command) error {
+	ports, err := options.searchPorts(command, options.getFilter())
+	if err != nil {
+		return err
+	}
+	answers := ports.Answers
+	if err := operator.RequireAnyAnswer(answers); err != nil {
 		return err
 	}
 	list := []api.VMStatus{}
 	for _, answer := range answers {
 		list = append(list, answer.Result...)
 	}
-	err := result.Write(command, list, writeVMs(list...))
+	err = result.Write(command, list, writeVMs(list...))
 	if unanswered := operator.DescribeUnanswered(answers); err == nil && unanswered != nil {
 		return result.NewNegative(unanswered)
 	}

@@ -16,7 +16,6 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/client"
-	"bilvane.example/evpn/internal/ops/operator"
 )
 
 // portFlags holds the address lists of the flags that set what a port may send.
@@ -70,7 +69,7 @@ func newUpdateCommand() *cobra.Command {
 		if err := port.parseInto(vm); err != nil {
 			return *vm, err
 		}
-		return options.updateVM(ctx, destinationPath, api.UpdateRequest{
+		return options.updateVM(ctx, command, destinationPath, api.UpdateRequest{
 			VMName: vm.GetName(), IPs: selectIfChanged(flags, "ips", &vm.IPs), MACs: selectIfChanged(flags, "macs", &vm.MACs),
 			Prefixes:                   selectIfChanged(flags, "prefixes", &vm.Prefixes),
 			EgressRate:                 selectIfChanged(flags, "egress-rate", &vm.EgressRate),
@@ -82,6 +81,7 @@ func newUpdateCommand() *cobra.Command {
 the VM use any IP again. The VM's inactive and superseded ports change too, in each process that the command knows.`
 	command.Example = "  evpn vm update --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --ips 192.168.0.20,192.168.0.21"
 	port.addFlags(command, &options.vm)
+	options.addSearchFlag(command)
 	command.Flags().StringVar(&destinationPath, "to-admin", "", "admin `socket` of the destination of a prepared migration, if it is another process")
 	command.MarkFlagsMutuallyExclusive("to-admin", "inventory")
 	command.MarkFlagsOneRequired("ips", "prefixes", "macs", "egress-rate", "allow-dhcp-server", "allow-router-advertisements")
@@ -97,14 +97,18 @@ func selectIfChanged[Value any](flags *pflag.FlagSet, name string, value *Value)
 }
 
 // updateVM first updates the other ports at which the guest can arrive. If it misses the target of a prepared migration, the VM's rack refuses.
-func (options *vmOptions) updateVM(ctx context.Context, destinationPath string, request api.UpdateRequest) (api.VM, error) {
+func (options *vmOptions) updateVM(ctx context.Context, command *cobra.Command, destinationPath string, request api.UpdateRequest) (api.VM, error) {
 	if current, err := options.client.FindVM(ctx, request.VMName); err != nil {
 		return api.VM{}, err
 	} else if current != nil && current.State.IsActive() {
-		ports, err := options.listPorts(ctx, destinationPath)
+		ports, err := options.listPorts(ctx, command, destinationPath)
 		if err != nil {
 			return api.VM{}, err
 		}
+		// A search of every rack process can outlast the timeout of ctx.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(command.Context(), vmCallTimeout)
+		defer cancel()
 		for _, port := range ports {
 			if port.State != api.VMInactive && port.State != api.VMSuperseded {
 				continue
@@ -127,27 +131,26 @@ type hostedVM struct {
 }
 
 // listPorts returns the ports of options.vm in any rack. It omits the processes of an inventory that do not answer.
-func (options *vmOptions) listPorts(ctx context.Context, destinationPath string) (ports []hostedVM, _ error) {
-	query := client.Bind(api.ListVMs, api.VMFilter{VNI: options.vm.VNI, MAC: options.vm.MAC})
+func (options *vmOptions) listPorts(ctx context.Context, command *cobra.Command, destinationPath string) (ports []hostedVM, _ error) {
+	filter := api.VMFilter{VNI: options.vm.VNI, MAC: options.vm.MAC}
 	addPorts := func(client *client.Client, list []api.VMStatus) {
 		for _, status := range list {
 			ports = append(ports, hostedVM{status, client})
 		}
 	}
 	if options.nodes != nil {
-		hosts := options.nodes.ListNodes(api.RoleRack)
-		answers, _ := operator.AskNodes(ctx, options.nodes, hosts, query)
-		for index, answer := range answers {
-			addPorts(hosts[index].Client, answer.Result)
+		found, err := options.searchPorts(command, filter)
+		for index, answer := range found.Answers {
+			addPorts(found.Hosts[index].Client, answer.Result)
 		}
-		return ports, nil
+		return ports, err
 	}
 	clients := []*client.Client{options.client}
 	if destinationPath != "" {
 		clients = append(clients, client.NewUnix(destinationPath))
 	}
 	for _, client := range clients {
-		list, err := query(client, ctx)
+		list, err := client.ListVMs(ctx, filter)
 		if err != nil {
 			return nil, err
 		}

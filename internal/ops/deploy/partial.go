@@ -61,11 +61,11 @@ func (source *Inventory) SelectRacks(racks ...fabric.RackID) (*Inventory, error)
 	if list == nil {
 		return source, nil
 	}
-	var indexes []int
+	missing := map[fabric.RackID]bool{}
 	for _, id := range racks {
-		indexes = append(indexes, list.findEntries(id)...)
+		missing[id] = true
 	}
-	selected, text := *source, list.appendEntries(nil, slices.Compact(slices.Sorted(slices.Values(indexes))))
+	selected, text := *source, list.appendEntries(nil, list.findEntries(missing))
 	if list.text[list.offsets[0]-1] == '[' {
 		text = fmt.Appendf(nil, "[%s]", text)
 	}
@@ -75,16 +75,39 @@ func (source *Inventory) SelectRacks(racks ...fabric.RackID) (*Inventory, error)
 		check.requireRackProcesses(&selected)
 		err = check.err
 	}
-	if err != nil || slices.ContainsFunc(racks, func(id fabric.RackID) bool { return !selected.hasRack(id) }) {
-		return parseInventory(source.path, list.text)
+	for _, process := range selected.RackProcesses {
+		for _, hosted := range process.Racks {
+			delete(missing, hosted.ID)
+		}
+	}
+	if gateway := source.Gateway; gateway != nil {
+		for _, vtep := range gateway.VTEPs {
+			delete(missing, vtep.Rack)
+		}
+		for _, segment := range gateway.EthernetSegments {
+			delete(missing, segment.Rack)
+		}
+	}
+	if err != nil || len(missing) > 0 {
+		return source.SelectAllRacks()
 	}
 	return &selected, nil
 }
 
-func (source *Inventory) hasRack(id fabric.RackID) bool {
-	return slices.ContainsFunc(source.RackProcesses, func(process rackProcess) bool {
-		return slices.ContainsFunc(process.Racks, func(hosted rack) bool { return hosted.ID == id })
-	})
+// SelectAllRacks returns an inventory that is not partial.
+func (source *Inventory) SelectAllRacks() (*Inventory, error) {
+	if source.omitted == nil {
+		return source, nil
+	}
+	return parseInventory(source.path, source.omitted.text)
+}
+
+// CountRackProcesses includes those that a partial inventory lacks.
+func (source *Inventory) CountRackProcesses() int {
+	if source.omitted == nil {
+		return len(source.RackProcesses)
+	}
+	return len(source.omitted.offsets) - 1
 }
 
 func (list *rackProcessList) appendEntries(text []byte, indexes []int) []byte {
@@ -94,21 +117,25 @@ func (list *rackProcessList) appendEntries(text []byte, indexes []int) []byte {
 	return text
 }
 
-// findEntries returns the index of each entry in which "id:" precedes the decimal number of rack.
-func (list *rackProcessList) findEntries(rack fabric.RackID) (indexes []int) {
-	const padding = " \t\"'"
-	number, end := fmt.Append(nil, rack), list.offsets[len(list.offsets)-1]
-	for position := list.offsets[0]; ; {
-		distance := bytes.Index(list.text[position:end], number)
-		if distance < 0 {
-			return indexes
+// findEntries returns, in ascending order, the index of each entry in which "id:" precedes the decimal number of one of racks.
+func (list *rackProcessList) findEntries(racks map[fabric.RackID]bool) (indexes []int) {
+	const key, padding = "id", " \t\"'"
+	end := list.offsets[len(list.offsets)-1]
+	for rest := list.text[list.offsets[0]:end]; ; {
+		var isFound bool
+		if _, rest, isFound = bytes.Cut(rest, []byte(key)); !isFound {
+			return slices.Compact(indexes)
 		}
-		start := position + distance
-		position = start + len(number)
-		key, hasColon := bytes.CutSuffix(bytes.TrimRight(list.text[:start], padding), []byte(":"))
-		isWhole := position == end || list.text[position] < '0' || list.text[position] > '9'
-		if hasColon && isWhole && bytes.HasSuffix(bytes.TrimRight(key, padding), []byte("id")) {
-			next, _ := slices.BinarySearch(list.offsets, start+1)
+		value, hasColon := bytes.CutPrefix(bytes.TrimLeft(rest, padding), []byte(":"))
+		var id fabric.RackID
+		for _, digit := range bytes.TrimLeft(value, padding) {
+			if digit < '0' || digit > '9' || id > fabric.MaxRackID {
+				break
+			}
+			id = 10*id + fabric.RackID(digit-'0')
+		}
+		if hasColon && racks[id] {
+			next, _ := slices.BinarySearch(list.offsets, end-len(rest))
 			indexes = append(indexes, next-1)
 		}
 	}

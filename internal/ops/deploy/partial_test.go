@@ -78,7 +78,7 @@ func FuzzRackProcessList(f *testing.F) {
 		for index := range indexes {
 			indexes[index] = index
 		}
-		if list.appendEntries(nil, list.findEntries(1)); list.offsets[0] == 0 || !bytes.HasPrefix(text[list.offsets[0]:], list.appendEntries(nil, indexes)) {
+		if list.appendEntries(nil, list.findEntries(map[fabric.RackID]bool{1: true})); list.offsets[0] == 0 || !bytes.HasPrefix(text[list.offsets[0]:], list.appendEntries(nil, indexes)) {
 			t.Errorf("the entries at %v are not a part of %q behind the key", list.offsets, text)
 		}
 	})

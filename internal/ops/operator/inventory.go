@@ -42,16 +42,26 @@ func (f *Fabric) ListRackProcesses(rack fabric.RackID) []*Node {
 }
 
 // FindRackProcesses is ListRackProcesses for a fabric whose inventory may be partial.
-func (f *Fabric) FindRackProcesses(rack fabric.RackID) (hosts []*Node, _ error) {
+func (f *Fabric) FindRackProcesses(rack fabric.RackID) ([]*Node, error) {
 	if f.Inventory == nil || !f.Inventory.IsPartial() {
 		return f.ListRackProcesses(rack), nil
 	}
-	selected, err := f.Inventory.SelectRacks(rack)
+	return f.openRackProcesses([]fabric.RackID{rack})
+}
+
+// openRackProcesses returns the processes of the inventory that host any of racks.
+func (f *Fabric) openRackProcesses(racks []fabric.RackID) (hosts []*Node, _ error) {
+	selected, err := f.Inventory.SelectRacks(racks...)
 	if err != nil {
 		return nil, err
 	}
+	racks = slices.Sorted(slices.Values(racks))
+	isSelected := func(rack fabric.RackID) bool {
+		_, isFound := slices.BinarySearch(racks, rack)
+		return isFound
+	}
 	for _, member := range selected.ListMembers() {
-		if member.Role == api.RoleRack && slices.Contains(member.Racks, rack) {
+		if member.Role == api.RoleRack && slices.ContainsFunc(member.Racks, isSelected) {
 			hosts = append(hosts, openMember(member, f.credentials))
 		}
 	}

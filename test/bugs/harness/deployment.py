@@ -69,6 +69,17 @@ class Deployment(Testbed):
             lines += [f"{key}:"] + [f"  - {json.dumps(entry)}" for entry in value] if isinstance(value, list) else [f"{key}: {json.dumps(value)}"]
         self.write_file("inventory.yaml", "\n".join(lines) + "\n")
 
+    def write_large_inventory(self, name, server_count):
+        """Write the inventory with server_count further servers, 40 for each further pair of switches. None of them runs."""
+        def format_listen(first_byte, index):
+            return f"127.{first_byte + (index >> 16)}.{index >> 8 & 255}.{index & 255}:9400"
+
+        switches = "".join(f"  - {{name: tor-{index}, router_id: 10.1.{index >> 8}.{index & 255}, listen: '{format_listen(70, index)}', site: {index % 48}}}\n"
+                           for index in range(-(-server_count // 40) * 2))
+        servers = "".join(f"  - name: server-{index}\n    listen: {format_listen(80, index)}\n    racks:\n"
+                          f"      - {{id: {index + 100}, switches: [tor-{index // 40 * 2}, tor-{index // 40 * 2 + 1}]}}\n" for index in range(server_count))
+        self.write_file(name, self.read_file("inventory.yaml").replace("\nrack_processes:\n", f"\n{switches}rack_processes:\n{servers}"))
+
     def list_nodes(self, *keys):
         return [entry["name"] for key in keys or ("reflectors", "switches", "rack_processes") for entry in self.inventory[key]]
 
