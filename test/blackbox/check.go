@@ -23,6 +23,7 @@ var counterNames = []string{
 	"loops", "duplicates", "echoes", "late_broadcasts", "late_withdrawals", "late_failovers", "late_moves", "stale_overrides",
 	"lost_addresses", "isolated_advertisements", "isolated_drops", "tenant_leaks", "final_mismatches",
 	"migration_losses", "migrant_duplicates", "wrong_states", "late_deletions", "early_timeouts", "wrong_lookups",
+	"network_leaks", "wrong_deliveries", "packet_losses", "forged_deliveries", "cleartext_packets", "watch_regressions", "watch_mismatches", "unexercised_checks",
 }
 
 // violationKey merges the repeated observations of one violation.
@@ -45,11 +46,20 @@ type checker struct {
 	violations                map[violationKey]*violation
 	counts                    map[string]int
 	latencies                 map[string][]time.Duration
+	vmIndexes                 map[[2]int]int      // by VNI and VM number
+	migrations                map[int][]Migration // by VM index
+	waivedViolations          map[violationKey]bool
 }
 
 func newChecker(record *Record, restartGrace time.Duration) *checker {
 	check := &checker{record, restartGrace, getConvergenceDeadline(record, record.LoadEnd), getFinalAgingDeadline(record, record.LoadEnd), nil,
-		map[networkKey]*network{}, map[violationKey]*violation{}, map[string]int{}, map[string][]time.Duration{}}
+		map[networkKey]*network{}, map[violationKey]*violation{}, map[string]int{}, map[string][]time.Duration{}, indexVMs(record.VMs), map[int][]Migration{}, map[violationKey]bool{}}
+	if record.Options.IgnoresDeadlines {
+		check.convergedAt = record.FinalReadStart
+	}
+	for _, migration := range record.Migrations {
+		check.migrations[migration.VM] = append(check.migrations[migration.VM], migration)
+	}
 	for _, fault := range record.Faults {
 		check.boundaries = append(check.boundaries, fault.Start, fault.End, fault.End+fault.getGrace(restartGrace))
 		check.counts["faults_"+fault.Action]++
@@ -68,10 +78,24 @@ func checkRecord(record *Record, restartGrace time.Duration) *checker {
 	check.checkMigrations()
 	check.checkStates()
 	check.checkLookups()
+	check.checkPackets()
+	check.checkARP()
+	check.checkAddressQueries()
+	check.checkSealing()
+	check.checkWatchers()
+	check.checkOverload()
+	check.checkCoverage()
 	return check
 }
 
 func (check *checker) reportViolation(key violationKey, at time.Duration, format string, arguments ...any) {
+	if isDeadlineCounter(key.counter) && check.isDeadlineWaived(at) {
+		if !check.waivedViolations[key] {
+			check.waivedViolations[key] = true
+			check.counts["waived_"+key.counter]++
+		}
+		return
+	}
 	if check.violations[key] == nil {
 		check.violations[key] = &violation{at, at, fmt.Sprintf("node %d: ", key.node) + fmt.Sprintf(format, arguments...)}
 	}

@@ -25,6 +25,9 @@ func (check *checker) checkFrames() {
 		}
 	}
 	for index, flow := range check.Flows {
+		if check.Options.HasSealing {
+			break // The record has no hops. checkPacketGap times the flows at the guests instead.
+		}
 		for _, rack := range flow.Racks.listNodes() {
 			previous := check.LoadStart
 			for _, at := range append(deliveries[[2]int{index, rack}], check.End) {
@@ -51,7 +54,7 @@ func (check *checker) checkFrames() {
 			check.counts["broadcasts_on_stopped_device"]++
 		default:
 			check.reportViolation(violationKey{"migrant_duplicates", vm.Locations[vm.findLocation(frame.At)].Rack, receipt.Frame, 0}, frame.At,
-				"a migrating guest read a broadcast twice, %s", vm.describeHistory(frame.At+failoverDeadline))
+				"a migrating guest read a broadcast twice: %+v and %+v, %s", first, receipt, vm.describeHistory(max(receipt.At, frame.At+failoverDeadline)))
 		}
 	}
 	check.counts["frames_sent"], check.counts["guest_receipts"] = len(check.Frames), len(check.Receipts)
@@ -127,7 +130,9 @@ func (check *checker) checkDelivery(id int, path []Hop, deliveredRacks NodeSet) 
 			check.reportViolation(violationKey{"final_mismatches", rack, frame.Flow, -1}, frame.At, "frame of flow %+v not delivered, last hop %+v", flow, lastHop)
 		case check.getNetwork(frame.At-time.Second, to, check.restartGrace).isFaultFree:
 			check.counts["deliveries_missed_without_fault"]++
-		case !lastHop.IsDropped && check.areCutOff(makeSet(holder), from, lastHop.At) && check.hasKnownPath(holder, rack, from, to, check.restartGrace) &&
+		case !flow.IsBroadcast && check.mayLackLookups(path[0].From, path[0].VNI, from, to):
+			check.counts["exempt_frame_without_lookup"]++
+		case !lastHop.IsDropped && !check.isDeadlineWaived(frame.At) && check.areCutOff(makeSet(holder), from, lastHop.At) && check.hasKnownPath(holder, rack, from, to, check.restartGrace) &&
 			(holder == ingress || check.getWorkingLinks(check.getNetwork(from, to, 0), rack).contains(holder)):
 			check.reportViolation(violationKey{"isolated_drops", holder, frame.Flow, check.findEpoch(frame.At)}, frame.At, "dropped a frame of flow %+v for rack %d, last hop %+v", flow, rack, lastHop)
 		}
@@ -147,6 +152,9 @@ func (check *checker) checkGap(flowIndex, rack int, start, end time.Duration, in
 			return check.hasKnownPath(ingress, rack, from, to, check.restartGrace)
 		}) {
 			return "exempt_gap_without_path"
+		}
+		if !flow.IsBroadcast && check.mayLackLookups(sourceRack, check.VMs[flow.Source].VNI, from, to) {
+			return "exempt_gap_without_lookup"
 		}
 		ingresses = nil
 		for _, hop := range ingressHops {

@@ -105,7 +105,7 @@ func (check *tableChecker) checkSample(sample *Sample) {
 	imports := check.listRequiredImports(sample)
 	for index := range check.VMs {
 		vm, held := &check.VMs[index], &table[index]
-		if vm.VNI == staticVNI && (vm.Number > 1 || sample.StaticCount < 0) {
+		if vm.VNI == lookupVNI || vm.VNI == staticVNI && (vm.Number > 1 || sample.StaticCount < 0) {
 			continue
 		}
 		if held.isUnchecked {
@@ -207,6 +207,9 @@ func (check *tableChecker) listRequiredImports(sample *Sample) (imports [staticV
 				vm.Role == roleMobile && location.Attached < sample.Start-moveDeadline && check.findMoveExemption(state, sample.Node, vm, location.Rack) == "")
 		}
 	}
+	for vni := range imports {
+		imports[vni] = imports[vni] && !check.Options.isPartial(sample.Node, vni)
+	}
 	return imports
 }
 
@@ -260,7 +263,7 @@ func (check *tableChecker) checkOrder(sample *Sample, vm *VM, held *heldEntry) {
 	if offset := slices.IndexFunc(locations[held.locationIndex:], isMatch); offset >= 0 && (!vm.IsManaged || held.Sequence >= previous.lastSequence) {
 		held.locationIndex += offset
 		location := locations[held.locationIndex]
-		if offset > 0 && node >= firstSwitch && vm.VNI == firstVNI && held.Rack != 0 && held.locationIndex == len(locations)-1 &&
+		if offset > 0 && node >= firstSwitch && vm.VNI == firstVNI && !check.Options.isPartial(node, vm.VNI) && held.Rack != 0 && held.locationIndex == len(locations)-1 &&
 			check.findMoveExemption(check.getNetwork(location.Start, sample.End, check.restartGrace), node, vm, held.Rack) == "" {
 			check.latencies["move_to_switch_ms"] = append(check.latencies["move_to_switch_ms"], sample.End-location.Start)
 		}
@@ -333,6 +336,7 @@ func (check *tableChecker) checkDurability(sample *Sample, vmIndex int) {
 		})
 	}
 	isDropped, isOverdue := wasHeld && held.lastPID == sample.PID, isAcknowledgedBy(sample.Start-moveDeadline)
+	isDeadlineWaived := check.isDeadlineWaived(sample.Start)
 	switch lostAt := check.everyCopyLostAt[vmIndex]; {
 	case !wasHeld && !isOverdue, vm.Role == roleDetached && sample.End > creation.Start+check.Options.AddressTimeout && check.hasTimeoutTombstone(sample, vmIndex, held, creation.Start):
 	case sample.Start < check.convergedAt && check.hasTimeoutTombstone(sample, vmIndex, held, creation.Start) && check.mayRowHaveTimedOut(vm, sample.End):
@@ -340,7 +344,7 @@ func (check *tableChecker) checkDurability(sample *Sample, vmIndex int) {
 	case lostAt > creation.Start && held.lastPID != sample.PID && (vm.Role == roleDetached || sample.Start < min(check.convergedAt, lostAt+promisedRestartGrace)):
 		check.counts["exempt_address_read_after_loss_of_every_copy"]++
 	case isDropped,
-		isAcknowledgedBy(sample.Start) && (sample.Start > check.convergedAt || check.getNetwork(sample.Start-time.Second, sample.End, check.restartGrace).isFaultFree),
+		isAcknowledgedBy(sample.Start) && (sample.Start > check.convergedAt || !isDeadlineWaived && check.getNetwork(sample.Start-time.Second, sample.End, check.restartGrace).isFaultFree),
 		// A process that already served at the acknowledgement and never had the row misses only a deadline, which late_moves checks.
 		(wasHeld || isAcknowledgedBy(check.servingSince[sample.Node]-moveDeadline)) && hasCopy():
 		check.reportViolation(violationKey{"lost_addresses", sample.Node, vmIndex, sample.PID}, sample.Start, "has %+v, static_count=%d was_held=%t restarted=%t, %s",

@@ -10,26 +10,29 @@ import (
 // faultAftermath is the time after a fault in which damping and steering may still lose a frame.
 const faultAftermath = 4 * time.Second
 
+// findMigration returns the last migration of vm that stopped its guest by at.
+func (check *checker) findMigration(vm int, at time.Duration) Migration {
+	for _, migration := range slices.Backward(check.migrations[vm]) {
+		if migration.StoppedAt <= at {
+			return migration
+		}
+	}
+	return Migration{Device: -1}
+}
+
+// isReadByGuest reports whether the guest of vm reads a frame on device that was sent at sentAt.
+// A frame that is in flight at the next pause reaches the same device in its next rack.
+func (check *checker) isReadByGuest(vm, device int, sentAt time.Duration) bool {
+	last := check.findMigration(vm, sentAt)
+	return last.Device != device || check.findMigration(vm, sentAt+failoverDeadline) != last
+}
+
 // checkMigrations checks H8: without a fault, each unicast frame for a migrant reaches a device that its guest reads.
 func (check *checker) checkMigrations() {
-	migrations, isReceived := map[int][]Migration{}, map[int]bool{}
-	for _, migration := range check.Migrations {
-		migrations[migration.VM] = append(migrations[migration.VM], migration)
-	}
-	// findMigration returns the last migration of vm that stopped its guest by at.
-	findMigration := func(vm int, at time.Duration) Migration {
-		for _, migration := range slices.Backward(migrations[vm]) {
-			if migration.StoppedAt <= at {
-				return migration
-			}
-		}
-		return Migration{Device: -1}
-	}
+	isReceived := map[int]bool{}
 	for _, receipt := range check.Receipts {
 		if frame := check.Frames[receipt.Frame]; frame.Target == receipt.VM {
-			// A frame that is in flight at the next pause reaches the same device in its next rack.
-			last := findMigration(receipt.VM, frame.At)
-			isReceived[receipt.Frame] = isReceived[receipt.Frame] || last.Device != receipt.Device || findMigration(receipt.VM, frame.At+failoverDeadline) != last
+			isReceived[receipt.Frame] = isReceived[receipt.Frame] || check.isReadByGuest(receipt.VM, receipt.Device, frame.At)
 		}
 	}
 	check.counts["prepared_migrations"] = len(check.Migrations)
@@ -52,7 +55,7 @@ func (check *checker) checkMigrations() {
 	}
 	for id, path := range lostPaths {
 		frame := check.Frames[id]
-		migration := findMigration(frame.Target, frame.At+50*time.Millisecond)
+		migration := check.findMigration(frame.Target, frame.At+50*time.Millisecond)
 		check.counts["migrant_frames_lost"]++
 		check.reportViolation(violationKey{"migration_losses", migration.To, frame.Target, int(migration.Start)}, frame.At, "frame from rack %d, migration %+v, path %v, %s",
 			check.VMs[frame.Source].Locations[0].Rack, migration, path, check.VMs[frame.Target].describeHistory(frame.At))
@@ -74,7 +77,7 @@ func (check *checker) checkStates() {
 		case read.State == read.Expected:
 		case read.State != "pending" && read.State != "durable":
 			isWrong = true
-		case read.Expected == "durable" && !state.isFaultFree, state.joined[read.Rack]&state.joined[current.Rack] == 0:
+		case read.Expected == "durable" && !state.isFaultFree, state.joined[read.Rack]&state.joined[current.Rack] == 0, check.isDeadlineWaived(read.Start):
 			check.counts["exempt_state_read_during_fault"]++
 		default:
 			isWrong = true

@@ -59,7 +59,8 @@ func createGuests(vms []VM) *guests {
 
 // writeFrame drops the frame if device has no carrier, because its rack process is stopped.
 func (devices *guests) writeFrame(device guestDevice, parts ...[]byte) {
-	frame := append(slices.Concat(parts...), make([]byte, 60)...)[:60]
+	frame := slices.Concat(parts...)
+	frame = append(frame, make([]byte, max(0, 60-len(frame)))...)
 	if err := syscall.Sendto(devices.socket, frame, 0, &syscall.SockaddrLinklayer{Ifindex: devices.interfaceIndexes[device]}); err != syscall.ENOBUFS {
 		requireSuccess(err)
 	}
@@ -84,10 +85,11 @@ func (run *harness) receiveFrames() {
 		vm, isRunning := device.vm, int(run.guests.runningDevices[device.vm].Load()) == device.number
 		mac, ip := makeMAC(run.record.VMs[vm].Number), makeIP(run.record.VMs[vm].Number)
 		if id := decodeFrameID(frame[:length]); id >= 0 {
-			appendLocked(run, &run.record.Receipts, Receipt{id, vm, device.number, !isRunning})
+			appendLocked(run, &run.record.Receipts, Receipt{id, vm, device.number, !isRunning, getElapsed()})
 		} else if isRunning && string(frame[12:14]) == arpEtherType && frame[21] == 1 && bytes.Equal(frame[38:42], ip) {
 			run.guests.writeFrame(device, frame[22:28], mac, frame[12:20], []byte{0, 2}, mac, ip, frame[22:32])
 		}
+		run.recordPacket(device, frame[:length])
 	}
 }
 
@@ -97,7 +99,7 @@ func (run *harness) sendTraffic(random *rand.Rand) {
 	sendFrame := func(flow, source, target int, destination []byte) {
 		id := binary.BigEndian.AppendUint32(nil, uint32(len(record.Frames)))
 		record.Frames = append(record.Frames, Frame{getElapsed(), flow, source, target})
-		run.guests.writeFrame(guestDevice{source, 0}, destination, makeMAC(record.VMs[source].Number), []byte(testEtherType), id)
+		run.guests.writeFrame(guestDevice{source, 0}, destination, makeMAC(record.VMs[source].Number), []byte(testEtherType), id, []byte(frameMarker))
 	}
 	for tick, ticker := 0, time.NewTicker(tickInterval); getElapsed() < record.End; tick++ {
 		for index, flow := range record.Flows {
@@ -115,7 +117,7 @@ func (run *harness) sendTraffic(random *rand.Rand) {
 			}
 		}
 		for target := range record.VMs {
-			for vm := &record.VMs[target]; vm.Role == roleMigrant; {
+			for vm := &record.VMs[target]; vm.Role == roleMigrant && !vm.sendsPackets(); {
 				if source := drawValue(random, record.Flows...).Source; record.VMs[source].VNI == vm.VNI {
 					sendFrame(-1, source, target, makeMAC(vm.Number))
 					break

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -16,6 +18,9 @@ type Options struct {
 	Seed                                                int64
 	StaticCount, MaxOverlap, MigrantCount               int
 	HasTLS, HasClockOffsets                             bool
+	HasRouting, HasLookups, HasSealing, HasWatchers     bool
+	IgnoresDeadlines, IsNegativeControl                 bool
+	OverloadDuration                                    time.Duration
 	MoveRate                                            float64
 	Duration, SiteRoundTrip                             time.Duration
 	AddressTimeout, TombstoneRetention, SegmentHoldDown time.Duration
@@ -48,17 +53,37 @@ func main() {
 	flag.DurationVar(&options.SegmentHoldDown, "segment-hold-down", 2*time.Second, "segment_hold_down of the switches")
 	flag.BoolVar(&options.HasTLS, "tls", false, "run the fabric sessions over mutual TLS")
 	flag.BoolVar(&options.HasClockOffsets, "clock-offsets", false, "give each process its own monotonic clock, as after a reboot or just before a 32-bit millisecond count wraps")
+	flag.BoolVar(&options.HasRouting, "routing", false, "add two routed networks with equal CIDRs, whose guests have declared IPs and also send forged packets")
+	flag.BoolVar(&options.HasLookups, "lookups", false, "add joins of a large tenant segment and address queries, and let half of the switches import on demand")
+	flag.BoolVar(&options.HasSealing, "sealing", false, "require sealed datagrams, search the underlay for cleartext and replay datagrams; implies --tls, and hides the hops")
+	flag.BoolVar(&options.HasWatchers, "watch", false, "record three runs of evpn watch --list")
+	flag.DurationVar(&options.OverloadDuration, "overload", 0, "create and move further VMs without a pause for this long")
+	flag.BoolVar(&options.IgnoresDeadlines, "no-deadlines", false, "for a loaded host: only count missed deadlines, and wait up to 2 minutes for convergence")
+	flag.BoolVar(&options.IsNegativeControl, "negative-control", false, "configure neither sealing nor declared IPs, so that the checks of --sealing and --routing fail")
 	recordPath := flag.String("check", "", "check this record.gob instead of running a fabric")
 	restartGrace := flag.Duration("restart-grace", promisedRestartGrace, "time for which a restarted node is exempt from deadlines")
 	isSelfTest := flag.Bool("self-test", false, "run without faults, then corrupt the record once per counter")
+	fatalCounters := flag.String("counters", strings.Join(counterNames, ","), "the counters whose violations give exit code 1")
 	timelineVM := flag.String("timeline", "", "print the record of the VM with this VNI/MAC instead of the report")
 	exampleCount := flag.Int("examples", 3, "examples to print per counter")
 	if flag.Parse(); *isSelfTest {
 		options.FaultKinds, options.Duration, options.StaticCount, options.AddressTimeout = "none", 8*time.Second, 200, 3*time.Second
+		if options.HasRouting || options.HasLookups || options.HasWatchers || options.OverloadDuration > 0 {
+			options.AddressTimeout = 300 * time.Second
+		}
+	}
+	options.HasTLS = options.HasTLS || options.HasSealing
+	for name := range strings.SplitSeq(*fatalCounters, ",") {
+		if !slices.Contains(counterNames, name) {
+			requireSuccess(fmt.Errorf("--counters: unknown counter %q, expected any of %v", name, counterNames))
+		}
 	}
 	if *recordPath == "" {
 		if options.Binary == "" || options.StaticCount < 1 || options.MaxOverlap < 1 || options.MoveRate <= 0 {
 			requireSuccess(errors.New("expected --binary PATH, and a positive --static-count, --max-overlap and --move-rate"))
+		}
+		if options.HasLookups && options.hasAging() || options.OverloadDuration > options.Duration/2 {
+			requireSuccess(errors.New("expected an --address-timeout above 15s with --lookups, and an --overload of at most half of --duration"))
 		}
 		if options.OutputDirectory == "" {
 			options.OutputDirectory = requireValue(os.MkdirTemp("", "blackbox"))
@@ -73,7 +98,11 @@ func main() {
 	}
 	isPassed := !*isSelfTest || runSelfTest(*recordPath)
 	result := checkRecord(loadRecord(*recordPath), *restartGrace)
-	if result.printReport(*exampleCount); !isPassed || len(result.violations) > 0 {
+	result.printReport(*exampleCount)
+	for key := range result.violations {
+		isPassed = isPassed && !slices.Contains(strings.Split(*fatalCounters, ","), key.counter)
+	}
+	if !isPassed {
 		os.Exit(1)
 	}
 }

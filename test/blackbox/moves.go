@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,9 @@ func (run *harness) attachVM(index, rack int, sequence uint64, isMigration bool)
 	}
 	if request["sequence"] = fmt.Sprint(sequence); vm.Role == roleGuest || vm.Role == roleMigrant {
 		request["tap"], request["netns"] = guestDevice{index, 0}.getName(), run.guests.namespacePath
+	}
+	if vm.isRouted() && !run.record.Options.IsNegativeControl {
+		request["ips"] = []net.IP{makeIP(vm.Number)}
 	}
 	start := getElapsed()
 	run.callRack(rack, "vm/attach", request, &object{})

@@ -118,12 +118,14 @@ func (run *harness) migrateGuest(index int, random *rand.Rand) {
 		next, sequence := guestDevice{index, 1 - device}, uint64(0)
 		var rows []struct {
 			Sequence uint64 `json:"sequence,string"`
+			IPs      []string
 		}
 		if run.callRack(source, "vm/list", vm.makeRequest(source, object{}), &rows); vm.IsManaged {
 			sequence = rows[0].Sequence + 2 // as "evpn vm prepare" does
 		}
 		run.callRack(target, "vm/attach", vm.makeRequest(target, object{
 			"ip": makeIP(vm.Number), "managed": vm.IsManaged, "inactive": true, "sequence": fmt.Sprint(sequence), "tap": next.getName(), "netns": run.guests.namespacePath,
+			"ips": rows[0].IPs,
 		}), &object{})
 		// A restarted source has no prepared migration, and refuses the pause.
 		for err := errRefused; err != nil; _, err = run.tryRack(source, "vm/pause", vm.makeRequest(source, object{}), &object{}) {

@@ -15,30 +15,51 @@ type nodeStatus struct {
 	Serving, Settled bool
 }
 
-// pollTables records the tables of a switch or reflector until record.End. It discards a read that a restart interrupts.
+type addressRow struct {
+	MAC         string
+	Rack        int
+	Sequence    uint64
+	WithdrawnAt uint32 `json:"withdrawn_at"`
+}
+
+func (options Options) getLastPolledVNI() int {
+	if options.HasRouting {
+		return sharedVNI
+	}
+	return lastVNI
+}
+
+// pollTables records the tables of a switch or reflector until record.End.
 func (run *harness) pollTables(node int) {
-	previous := make([]Entry, len(run.record.VMs))
+	run.tables[node] = make([]Entry, len(run.record.VMs))
 	for servedCount, ticker := 0, time.NewTicker(pollInterval); getElapsed() < run.record.End; {
 		// Counting scans the node's table, so it runs when serving starts, and then at intervals of one poll per 5,000 static addresses.
-		sample, table, err := run.readTables(node, servedCount%max(1, run.record.Options.StaticCount/5000) == 0)
-		if servedCount++; !sample.IsServing {
+		isServing := run.recordTables(node, servedCount%max(1, run.record.Options.StaticCount/5000) == 0)
+		if servedCount++; !isServing {
 			servedCount = 0
 		}
-		if err == nil {
-			for index, entry := range table {
-				if entry != previous[index] {
-					entry.VM = index
-					sample.Changes = append(sample.Changes, entry)
-				}
-			}
-			previous = table
-			appendLocked(run, &run.record.Samples, sample)
-		}
-		if <-ticker.C; node < firstSwitch && sample.IsServing {
+		if <-ticker.C; node < firstSwitch && isServing {
 			<-ticker.C
 			<-ticker.C
 		}
 	}
+}
+
+// recordTables records one Sample of node. It discards a read that a restart interrupts.
+func (run *harness) recordTables(node int, shouldCountStatic bool) (isServing bool) {
+	sample, table, err := run.readTables(node, shouldCountStatic)
+	if err != nil {
+		return sample.IsServing
+	}
+	for index, entry := range table {
+		if entry != run.tables[node][index] {
+			entry.VM = index
+			sample.Changes = append(sample.Changes, entry)
+		}
+	}
+	run.tables[node] = table
+	appendLocked(run, &run.record.Samples, sample)
+	return sample.IsServing
 }
 
 func (run *harness) readTables(node int, shouldCountStatic bool) (sample Sample, table []Entry, err error) {
@@ -48,13 +69,8 @@ func (run *harness) readTables(node int, shouldCountStatic bool) (sample Sample,
 	var before, after nodeStatus
 	sample, table = Sample{Node: node, Start: getElapsed(), StaticCount: -1}, make([]Entry, len(run.record.VMs))
 	callAdmin("status", object{}, &before)
-	for vni := firstVNI; vni <= lastVNI; vni++ {
-		var rows []struct {
-			MAC         string
-			Rack        int
-			Sequence    uint64
-			WithdrawnAt uint32 `json:"withdrawn_at"`
-		}
+	for vni := firstVNI; vni <= run.record.Options.getLastPolledVNI(); vni++ {
+		var rows []addressRow
 		callAdmin("addresses", object{"vni": vni, "limit": 100000}, &rows)
 		for _, row := range rows {
 			index, isKnown := run.vmIndexes[[2]int{vni, decodeUint24(requireValue(net.ParseMAC(row.MAC))[3:])}]
@@ -94,9 +110,7 @@ func (run *harness) readTables(node int, shouldCountStatic bool) (sample Sample,
 		}
 	}
 	if options := run.record.Options; options.hasAging() && sample.StaticCount >= 0 && sample.StaticCount < options.getLargeRackSize()+staticGuestCount {
-		var rows []struct {
-			WithdrawnAt uint32 `json:"withdrawn_at"`
-		}
+		var rows []addressRow
 		callAdmin("addresses", object{"vni": staticVNI, "limit": 100000}, &rows)
 		for _, row := range rows {
 			sample.HasStaticTimeout = sample.HasStaticTimeout || isTimeout(row.WithdrawnAt)

@@ -130,7 +130,8 @@ func (node *process) callAdmin(path string, request object, response any) error 
 	}
 	defer reply.Body.Close()
 	body, err := io.ReadAll(reply.Body)
-	if reply.StatusCode == http.StatusUnprocessableEntity {
+	// A stalled disk fails a call without a change, so the caller repeats it.
+	if reply.StatusCode == http.StatusUnprocessableEntity && reply.Header.Get("Evpn-Error-Code") != "storage_failed" {
 		err = errRefused
 	}
 	if err != nil || reply.StatusCode != http.StatusOK {
@@ -139,11 +140,14 @@ func (node *process) callAdmin(path string, request object, response any) error 
 	return json.Unmarshal(body, response)
 }
 
-// issueCertificates writes the authority and each router's certificate to the directory pki of the output.
+// issueCertificates writes the authority and the nodes' certificates to the directory pki of the output.
 func issueCertificates(options Options) {
 	command := exec.Command(options.Binary, "cert", "--dir", filepath.Join(options.OutputDirectory, "pki"))
 	for _, node := range allRouters.listNodes() {
-		command.Args = append(command.Args, map[bool]string{true: "--reflector", false: "--switch"}[node < firstSwitch], formatNodeIP(node))
+		command.Args = append(command.Args, "--"+getRoleName(node), formatNodeIP(node))
+	}
+	for node := firstRack; options.HasSealing && node < nodeCount; node++ {
+		command.Args = append(command.Args, "--rack-process", formatNodeIP(node))
 	}
 	command.Stderr = os.Stderr
 	requireSuccess(command.Run())

@@ -10,29 +10,41 @@ import (
 
 // Record is the checker's only input. Times are monotonic offsets from the start of the harness.
 type Record struct {
-	Options            Options
-	WallClock          int64              // Unix time in nanoseconds at offset 0
-	Links              [nodeCount]NodeSet // by rack: its switches
-	VMs                []VM
-	Flows              []Flow
-	Faults             []Fault
-	Frames             []Frame // the index is the frame ID
-	Hops               []Hop
-	Receipts           []Receipt
-	Acknowledgements   []Acknowledgement
-	Detections         []Detection
-	Samples            []Sample
-	StateReads         []StateRead
-	Migrations         []Migration
-	Lookups            []Lookup
-	Bursts             []Burst
-	Stalls             []Stall
-	LoadStart, LoadEnd time.Duration
-	End                time.Duration
-	StealPercent       float64
-	MaxRunnableCounts  map[time.Duration]float64 // threads of the whole host, by second; the product's timers depend on it
-	IdleCoreCounts     map[time.Duration]float64 // of the cores that the harness may use, by second
-	MaxLoadAverage     float64
+	Options                        Options
+	WallClock                      int64              // Unix time in nanoseconds at offset 0
+	Links                          [nodeCount]NodeSet // by rack: its switches
+	VMs                            []VM
+	Flows                          []Flow
+	Faults                         []Fault
+	Frames                         []Frame // the index is the frame ID
+	Hops                           []Hop
+	Receipts                       []Receipt
+	Acknowledgements               []Acknowledgement
+	Detections                     []Detection
+	Samples                        []Sample
+	StateReads                     []StateRead
+	Migrations                     []Migration
+	Lookups                        []Lookup
+	PacketFlows                    []PacketFlow
+	Packets                        []Packet // the index is the packet ID
+	PacketReceipts                 []PacketReceipt
+	ARPReceipts                    []ARPReceipt
+	Assignments                    []Assignment
+	AddressQueries                 []AddressQuery
+	WatchLines                     []WatchLine
+	WatchExits                     []WatchExit
+	Overload                       Overload
+	Cleartexts                     []Cleartext
+	SealedPacketCount, ReplayCount int
+	FinalReadStart                 time.Duration // replaces the convergence deadline with Options.IgnoresDeadlines
+	Bursts                         []Burst
+	Stalls                         []Stall
+	LoadStart, LoadEnd             time.Duration
+	End                            time.Duration
+	StealPercent                   float64
+	MaxRunnableCounts              map[time.Duration]float64 // threads of the whole host, by second; the product's timers depend on it
+	IdleCoreCounts                 map[time.Duration]float64 // of the cores that the harness may use, by second
+	MaxLoadAverage                 float64
 }
 
 // Role is what the workload does with a VM.
@@ -51,6 +63,15 @@ type VM struct {
 	Role        Role
 	IsManaged   bool
 	Locations   []Location
+}
+
+// indexVMs returns the index of each VM by its VNI and number.
+func indexVMs(vms []VM) map[[2]int]int {
+	indexes := map[[2]int]int{}
+	for index, vm := range vms {
+		indexes[[2]int{vm.VNI, vm.Number}] = index
+	}
+	return indexes
 }
 
 // Location is one attach call, from Start to Attached. Rack 0 means deleted or not yet created.
@@ -105,6 +126,7 @@ type Hop struct {
 type Receipt struct {
 	Frame, VM, Device int
 	IsStopped         bool
+	At                time.Duration
 }
 
 // Acknowledgement is an accepted verdict that reached a rack.

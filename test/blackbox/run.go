@@ -22,6 +22,9 @@ type harness struct {
 	activeFaults atomic.Pointer[[]*Fault]
 	plan         *checker // has the planned faults, with times relative to record.LoadStart
 	planLock     sync.Mutex
+	tables       [firstRack][]Entry // by node: its last recorded table
+
+	sealedPacketCount, cleartextCount, replayCount atomic.Int64
 }
 
 var startTime = time.Now()
@@ -41,17 +44,29 @@ func runFabric(options Options) *Record {
 	// The capacities avoid a reallocation while run.lock blocks the underlay.
 	seconds := int(options.Duration.Seconds()) + 15
 	record := &Record{Options: options, WallClock: startTime.UnixNano(), Hops: make([]Hop, 0, seconds*20000), Receipts: make([]Receipt, 0, seconds*7000), Frames: make([]Frame, 0, seconds*3500)}
-	run, random := &harness{record: record, vmIndexes: map[[2]int]int{}}, rand.New(rand.NewSource(options.Seed))
+	run, random := &harness{record: record}, rand.New(rand.NewSource(options.Seed))
 	planFabric(record, random)
 	planMigrants(record, random)
 	planFaults(record, random)
 	creationOffsets := planDetachedVMs(record)
+	// Each optional workload has its own random stream, so that a seed keeps its links and faults.
+	makeRandom := func(stream int) *rand.Rand { return rand.New(rand.NewSource(options.Seed<<16 - int64(stream))) }
+	if options.HasRouting {
+		planRouting(record, makeRandom(1))
+	}
+	if options.HasLookups {
+		planLookups(record, makeRandom(2))
+	}
 	run.plan = newChecker(&Record{Links: record.Links, Faults: slices.Clone(record.Faults)}, 0)
 	run.startFabric()
 	record.LoadStart = getElapsed() + 500*time.Millisecond
 	record.LoadEnd = record.LoadStart + options.Duration
 	record.End = record.LoadStart + getFinalAgingDeadline(record, options.Duration) + 1500*time.Millisecond
+	if options.IgnoresDeadlines {
+		record.End = record.LoadEnd + time.Second
+	}
 	var tasks sync.WaitGroup
+	run.startOptionalWorkloads(&tasks, makeRandom)
 	tasks.Go(run.monitorHost)
 	tasks.Go(func() { run.sendTraffic(rand.New(rand.NewSource(options.Seed))) })
 	tasks.Go(func() { run.moveVMs(random) })
@@ -70,9 +85,13 @@ func runFabric(options Options) *Record {
 		}
 	}
 	tasks.Wait()
-	run.readFinalStates()
-	run.locateVMs()
-	time.Sleep(300 * time.Millisecond)
+	record.SealedPacketCount, record.ReplayCount = int(run.sealedPacketCount.Load()), int(run.replayCount.Load())
+	if options.IgnoresDeadlines {
+		run.waitUntilConverged()
+	} else {
+		run.readFinalAnswers()
+		time.Sleep(300 * time.Millisecond)
+	}
 	run.lock.Lock() // Never released: the record is final.
 	for _, node := range run.processes {
 		node.killProcess()
@@ -80,12 +99,59 @@ func runFabric(options Options) *Record {
 	return record
 }
 
+func (run *harness) startOptionalWorkloads(tasks *sync.WaitGroup, makeRandom func(stream int) *rand.Rand) {
+	options := run.record.Options
+	tasks.Go(func() { sleepUntil(run.record.LoadStart); run.sendPackets(makeRandom(3)) })
+	if options.HasRouting {
+		tasks.Go(func() { run.alternateSharedSubnet(makeRandom(4)) })
+	}
+	for node := firstSwitch; options.HasLookups && node < firstRack; node++ {
+		tasks.Go(func() { run.queryAddresses(node, makeRandom(node)) })
+	}
+	for watcher := 0; options.HasWatchers && watcher < watcherCount; watcher++ {
+		go run.runWatcher(watcher)
+	}
+	if options.OverloadDuration > 0 {
+		tasks.Go(run.runOverload)
+	}
+}
+
+func (run *harness) readFinalAnswers() {
+	run.readFinalStates()
+	run.locateVMs()
+	for node := 0; run.record.Options.OverloadDuration > 0 && node < firstRack; node++ {
+		run.readOverloadTable(node)
+	}
+}
+
+// waitUntilConverged repeats the final reads until they pass the final checks, or until a timeout.
+func (run *harness) waitUntilConverged() {
+	const timeout = 2 * time.Minute
+	record := run.record
+	for deadline, readCount := getElapsed()+timeout, len(record.StateReads); ; time.Sleep(time.Second) {
+		record.FinalReadStart, record.StateReads, record.Lookups = getElapsed(), record.StateReads[:readCount], nil
+		for node := range firstRack {
+			run.recordTables(node, true)
+		}
+		run.readFinalAnswers()
+		run.lock.Lock()
+		snapshot := *record
+		run.lock.Unlock()
+		snapshot.Hops, snapshot.Samples = nil, slices.Clone(snapshot.Samples)
+		isConverged := true
+		for key, found := range checkRecord(&snapshot, promisedRestartGrace).violations {
+			isConverged = isConverged && found.last < record.FinalReadStart && key.counter != "final_mismatches" && key.counter != "watch_mismatches" && key.counter != "wrong_lookups"
+		}
+		if isConverged || getElapsed() > deadline {
+			return
+		}
+	}
+}
+
 func (run *harness) startFabric() {
 	fmt.Println("time 0 is", startTime.UTC().Format(time.RFC3339Nano))
 	run.activeFaults.Store(&[]*Fault{})
-	for index, vm := range run.record.VMs {
-		run.vmIndexes[[2]int{vm.VNI, vm.Number}] = index
-	}
+	run.vmIndexes = indexVMs(run.record.VMs)
 	if run.record.Options.HasTLS {
 		issueCertificates(run.record.Options)
 	}
@@ -100,6 +166,9 @@ func (run *harness) startFabric() {
 	run.guests = createGuests(run.record.VMs)
 	go run.receiveFrames()
 	run.waitUntilSettled()
+	if run.record.Options.HasRouting {
+		run.createNetworks()
+	}
 	for index, vm := range run.record.VMs {
 		if vm.Role != roleDetached {
 			run.record.VMs[index].Locations = nil

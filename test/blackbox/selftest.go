@@ -12,11 +12,16 @@ type corruption struct {
 }
 
 // runSelfTest corrupts a fault-free record in one way at a time, and expects the named counter to fire.
+// If the record has optional workloads, it tests their checks instead of the basic ones.
 func runSelfTest(recordPath string) (isPassed bool) {
 	record := loadRecord(recordPath)
 	baseline := checkRecord(loadRecord(recordPath), promisedRestartGrace).violations
 	isPassed = true
-	for _, test := range listCorruptions(record) {
+	corruptions := listOptionalCorruptions(record)
+	if len(corruptions) == 0 {
+		corruptions = listCorruptions(record)
+	}
+	for _, test := range corruptions {
 		*record = *loadRecord(recordPath)
 		test.corrupt()
 		violationCount := 0
@@ -97,7 +102,7 @@ func listCorruptions(record *Record) []corruption {
 		{"isolated_drops", "cut-off switch removes a row", func() { addFault(makeSet(8), allReflectors); setRow(8, time.Second, 0) }},
 		{"isolated_drops", "cut-off switch drops frames", func() { addFault(makeSet(last.From), allReflectors); dropFlow(1, time.Second); record.Samples = nil }},
 		{"tenant_leaks", "guest of another VNI gets a frame", func() {
-			record.Receipts = append(record.Receipts, Receipt{frameID, record.Flows[len(record.Flows)-1].Source, 0, false})
+			record.Receipts = append(record.Receipts, Receipt{frameID, record.Flows[len(record.Flows)-1].Source, 0, false, at})
 		}},
 		{"migration_losses", "migrant misses a frame", func() {
 			index := slices.IndexFunc(record.Receipts, func(receipt Receipt) bool {

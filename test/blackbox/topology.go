@@ -93,6 +93,31 @@ func planFabric(record *Record, random *rand.Rand) {
 	}
 }
 
+// listStaticVMs returns the managed VMs of the rack processes' files, which are not in Record.VMs.
+func listStaticVMs(options Options) (vms []VM) {
+	for index := range options.StaticCount {
+		vni, rack := staticVNI, largeRack
+		if index >= maxLargeRackSize {
+			vni, rack = staticVNI+index/200, firstRack+(index/200+index%2)%(nodeCount-firstRack)
+		}
+		vms = append(vms, VM{VNI: vni, Number: firstStaticNumber + index, Locations: []Location{{Rack: rack}}})
+		if options.HasLookups && index < options.getLookupStaticCount() {
+			vms = append(vms, VM{VNI: lookupVNI, Number: firstStaticNumber + index, Locations: []Location{{Rack: lookupStaticRack}}})
+		}
+	}
+	return vms
+}
+
+func getRoleName(node int) string {
+	switch {
+	case node < firstSwitch:
+		return "reflector"
+	case node < firstRack:
+		return "switch"
+	}
+	return "rack"
+}
+
 // renderConfiguration returns the subcommand and the YAML file of node.
 func renderConfiguration(record *Record, node int) (subcommand, text string) {
 	var output strings.Builder
@@ -105,25 +130,23 @@ func renderConfiguration(record *Record, node int) (subcommand, text string) {
 	}
 	getNoSuffix, options := func(int) string { return "" }, record.Options
 	writeLine("listen: %s:%d\nadmin: admin.sock", formatNodeIP(node), dataPort)
+	if options.HasSealing && !options.IsNegativeControl {
+		writeLine("sealing: require")
+	}
+	if options.HasSealing || options.HasTLS && node < firstRack {
+		writeLine("tls: {ca: ../pki/ca.crt, certificate: ../pki/%s-%s.pem}", getRoleName(node), formatNodeIP(node))
+	}
 	if node >= firstRack {
 		writePeers(fmt.Sprintf("racks:\n  - id: %d\n    switches", node), record.Links[node].listNodes(), getNoSuffix)
 		writeLine("    vms: [")
-		for index := range options.StaticCount {
-			vni, rack, number := staticVNI, largeRack, firstStaticNumber+index
-			if index >= maxLargeRackSize {
-				vni, rack = staticVNI+index/200, firstRack+(index/200+index%2)%(nodeCount-firstRack)
-			}
-			if rack == node {
-				writeLine(`      {vni: %d, mac: "%s", ip: %s, managed: true},`, vni, makeMAC(number), makeIP(number))
+		for _, vm := range listStaticVMs(options) {
+			if vm.Locations[0].Rack == node {
+				writeLine(`      {vni: %d, mac: "%s", ip: %s, managed: true},`, vm.VNI, makeMAC(vm.Number), makeIP(vm.Number))
 			}
 		}
 		return "rack", output.String() + "      ]\n"
 	}
 	writeLine("router_id: %s\nasn: 65000\nsite: %d\ninsecure: %t", formatNodeIP(node), node%siteCount, !options.HasTLS)
-	if options.HasTLS {
-		role := map[bool]string{true: "reflector", false: "switch"}[node < firstSwitch]
-		writeLine("tls: {ca: ../pki/ca.crt, certificate: ../pki/%s-%s.pem}", role, formatNodeIP(node))
-	}
 	if node >= firstSwitch {
 		writePeers("reflectors", listReflectors(node), getNoSuffix)
 		writeLine("limits: {addresses_per_rack: 262144}\naddress_timeout: %s\nsegment_hold_down: %s\nlinks:", options.AddressTimeout, options.SegmentHoldDown)
@@ -132,6 +155,11 @@ func renderConfiguration(record *Record, node int) (subcommand, text string) {
 		}
 		if importsAll(node) {
 			writeLine("import: all")
+		} else if options.importsOnDemand(node) {
+			writeLine("import: on_demand")
+		}
+		if options.HasLookups {
+			writeLine("lookup_threshold: %d", lookupThreshold)
 		}
 		return "switch", output.String()
 	}

@@ -46,7 +46,9 @@ func (run *harness) routePackets(from int) {
 		run.countPacket(&burst, now, packet)
 		delay, jitter, loss := run.getImpairment(from, to, packet)
 		isDropped := rand.Float64() < loss
-		if isUDP := packet[9] == syscall.IPPROTO_UDP && len(packet) >= 48; isUDP && binary.BigEndian.Uint16(packet[22:]) == dataPort {
+		if isUDP := packet[9] == syscall.IPPROTO_UDP && len(packet) >= 48; run.record.Options.HasSealing {
+			run.inspectSealedPacket(from, to, packet, isDropped)
+		} else if isUDP && binary.BigEndian.Uint16(packet[22:]) == dataPort {
 			run.recordDatagram(Hop{At: now, From: from, To: to, IsDropped: isDropped}, packet[28:])
 		} else if isUDP && binary.BigEndian.Uint16(packet[22:]) == bfdPort && packet[28]>>5 == 1 {
 			wasUp := isBFDUp[to]
@@ -78,7 +80,7 @@ func (run *harness) countPacket(burst *Burst, now time.Duration, packet []byte) 
 		}
 		burst.At, burst.Counts = start, map[string]int{}
 	}
-	if burst.Counts["all"]++; packet[9] == syscall.IPPROTO_UDP && binary.BigEndian.Uint16(packet[22:]) == dataPort {
+	if burst.Counts["all"]++; !run.record.Options.HasSealing && packet[9] == syscall.IPPROTO_UDP && binary.BigEndian.Uint16(packet[22:]) == dataPort {
 		burst.Counts[strconv.FormatUint(uint64(packet[38]), 16)]++
 	}
 }
