@@ -16,7 +16,7 @@ const allFaultKinds = "link,link,link-flap,rack-links,switch,switch,rack-switche
 	"rack-process,rack-process,rack-and-switches,all-nodes,history-loss,brief-heal,heavy-loss"
 
 // extraFaultKinds are drawn only if --faults names them, so that a seed keeps its plan.
-const extraFaultKinds = "tcp-loss,udp-loss,large-packet-loss,jitter,long-delay"
+const extraFaultKinds = "tcp-loss,udp-loss,large-packet-loss,jitter,long-delay,long-pause"
 
 // The values of Fault.Filter. A large packet has more than largePacketSize bytes.
 const filterTCP, filterUDP, filterLarge, largePacketSize = "tcp", "udp", "large", 576
@@ -103,6 +103,9 @@ func expandFault(record *Record, random *rand.Rand, template Fault, rack int) (f
 		stopNodes(oneSwitch)
 	case "rack-switches":
 		stopNodes(rackSwitches)
+	case "long-pause":
+		action, template.End = actionPause, min(record.Options.Duration, template.Start+drawMilliseconds(random, 7000, 10000, 14000))
+		stopNodes(drawValue(random, oneSwitch, rackSwitches))
 	case "reflector":
 		stopNodes(makeSet(drawNode(random, site&allReflectors)))
 	case "site-reflectors":
