@@ -46,7 +46,8 @@ func (check *checker) checkFrames() {
 		case !isRepeat:
 			firstReceipts[[2]int{receipt.Frame, receipt.VM}] = receipt
 		case frame.Target >= 0 || vm.Role != roleMigrant:
-			check.reportViolation(violationKey{"duplicates", vm.Locations[0].Rack, receipt.Frame, 0}, frame.At, "a guest got a frame twice: %+v", paths[receipt.Frame])
+			check.reportViolation(violationKey{"duplicates", vm.Locations[0].Rack, receipt.Frame, 0}, frame.At, "a guest got %+v twice: %+v and %+v, sender in rack %d, %s, path %+v",
+				frame, first, receipt, check.VMs[frame.Source].Locations[0].Rack, vm.describeHistory(receipt.At), paths[receipt.Frame])
 		case first.IsStopped && !receipt.IsStopped:
 			check.counts["broadcasts_on_stopped_device"]++
 			firstReceipts[[2]int{receipt.Frame, receipt.VM}] = receipt

@@ -54,7 +54,7 @@ func (run *harness) waitForVM(index int) {
 }
 
 // waitUntilSuperseded records the state of the VM's previous stay, once it is superseded or after stateDeadline.
-func (run *harness) waitUntilSuperseded(index int) {
+func (run *harness) waitUntilSuperseded(index int) (isSuperseded bool) {
 	var response []struct{ State string }
 	vm := &run.record.VMs[index]
 	previous := len(vm.Locations) - 2
@@ -70,6 +70,7 @@ func (run *harness) waitUntilSuperseded(index int) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	appendLocked(run, &run.record.StateReads, StateRead{index, previous, rack, start, getElapsed(), state, "superseded", false})
+	return state == "superseded"
 }
 
 // canEvacuate reports whether source is killed, and the planned faults let its switches learn a stay in target before
@@ -93,7 +94,9 @@ func (run *harness) evacuateVM(index, rack int, isMigration bool) {
 	source := vm.Locations[len(vm.Locations)-1].Rack
 	run.attachVM(index, rack, 0, false)
 	run.waitForVM(index)
-	run.waitUntilSuperseded(index)
+	// Without deadlines the new location may still be unknown, and a deletion of the old one would then rightly withdraw the address.
+	isSuperseded, options := run.waitUntilSuperseded(index), run.record.Options
+	isMigration = isMigration || !isSuperseded && (options.IgnoresDeadlines || options.OverloadDuration > 0)
 	run.callRack(source, "vm/detach", vm.makeRequest(source, object{"migration": isMigration}), &object{})
 }
 
