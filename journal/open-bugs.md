@@ -12,7 +12,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A migrant's frame passes a switch twice | | blackbox seed 9409, whose timing a seed does not fix |
-| A restart on a read-only disk | | lifecycle seeds 7305073 and 7305439. That model has no expected failures |
 | A restarted switch takes an older location | | exemption 1 of the checker |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
 | The addresses of an expired rack return | | a [design limit](timeouts.md#the-view): no disk holds attachments |

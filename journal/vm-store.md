@@ -85,6 +85,13 @@ The first 3,000 seeds had 4 failures:
 
 One later seed hung: the exit waited for a mutex, during which the clock of a bubble stands still. It now waits on a channel. Then the seeds 201,000 to 210,999 passed.
 
+Another 10,000 seeds had 2 failures, each a restart on a read-only disk, with different causes:
+
+- **7305073: the record saved in advance was not the activation's.** The agent predicted a superseded port's revision with the rule of an attach, so it lacked the mark of a reclaim. The second write adds that, and it had failed.
+  The restored port then yielded to an earlier claim with a higher number. The prediction now runs the activation's own function on a copy, which also gives it the number of an unanswered deletion.
+- **7305439: a first frame was taken for an arrival.** A rack assumes that a guest stays for 100 ms after it arrives. A restored inactive port is activated by any frame, although its guest may have run there for long.
+  That guest left 20 ms later, and its old rack's claim was the later one. Only RARP now carries the 100 ms. The price is one probe after such a restart.
+
 ## Two faults of the default directory
 
 A tester (a model) found both.

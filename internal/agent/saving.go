@@ -162,7 +162,7 @@ func (agent *Agent) saveActivation(name api.VMName) error {
 			agent.host.FixSequence(now, name.Rack, name.GetKey())
 			*snapshot = agent.takeSnapshot(name)
 			if agent.markActive(now, saved); saved.IsManaged {
-				saved.Revision = agent.host.GetActivationRevision(now, name.Rack, name.GetKey())
+				saved.Sequence, saved.Revision = agent.host.GetActivationVersion(now, name.Rack, name.GetKey())
 			}
 		case snapshot.state.IsActive() && (saved.TargetRack != fabric.NoRack || saved.HasExpiredDeparture):
 			// If the process ends before the rack has renewed the claim, a repeated call must still do that.

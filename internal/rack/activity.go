@@ -39,7 +39,7 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 	case activityFailed, activityFailedInactive:
 		return wrapVMError(id, key, ErrFailedVM)
 	case activityPrepared, activitySuperseded:
-		host.lifecycle.beginLocationEpoch(now, now, rack, index)
+		host.lifecycle.beginLocationEpoch(now, now.Add(minPortLocationEpoch), rack, index)
 	case activityActive:
 		if rack.migrations.departures[key] != nil {
 			host.lifecycle.renewClaim(now, rack, index)
@@ -60,7 +60,7 @@ func (lifecycle *lifecycle) renewClaim(now fabric.Instant, rack *rack, index slo
 		entry.beginClaim(claimCanceled, lifecycle.host.readFabricTime(now, rack))
 		lifecycle.activate(now, rack, index)
 	}
-	lifecycle.beginLocationEpoch(now, now, rack, index)
+	lifecycle.beginLocationEpoch(now, now.Add(minPortLocationEpoch), rack, index)
 	lifecycle.host.observeChange(rack.id, rack.vms.entries[index].key)
 }
 
@@ -107,12 +107,9 @@ func (lifecycle *lifecycle) supersedeVM(now fabric.Instant, rack *rack, entry *v
 func (lifecycle *lifecycle) activate(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	previous, owner := entry.activity, entry.key
-	switch previous {
-	case activitySuperseded:
-		entry.beginClaim(claimReclaiming, lifecycle.host.readFabricTime(now, rack))
-	case activityPrepared:
-		lifecycle.host.announcer.numberLocationEpoch(now, rack, entry)
-	case activityActive, activityFailed, activityFailedInactive:
+	lifecycle.host.announcer.setActivationVersion(now, rack, entry)
+	if previous == activityPrepared {
+		rack.vms.endDeletion(entry.key)
 	}
 	entry.activity, entry.provenance = activityActive, provenanceLocal
 	entry.lowerAcceptance(acceptanceOutdated)
@@ -131,10 +128,10 @@ func (lifecycle *lifecycle) activate(now fabric.Instant, rack *rack, index slot)
 	}
 }
 
-// beginLocationEpoch follows the first sign, no earlier than seenAt, that the guest of the VM at index is here.
+// beginLocationEpoch follows the first sign that the guest of the VM at index is here. It stays at least until seenAt.
 func (lifecycle *lifecycle) beginLocationEpoch(now, seenAt fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
-	entry.presentAt, entry.seenAt, entry.isMigration = now, seenAt.Add(minPortLocationEpoch), entry.isMigration || entry.activity != activityActive
+	entry.presentAt, entry.seenAt, entry.isMigration = now, seenAt, entry.isMigration || entry.activity != activityActive
 	entry.locationEpoch = locationEpochNew
 	lifecycle.announceGuest(now, rack, index)
 }
@@ -194,8 +191,11 @@ func (lifecycle *lifecycle) admitPortFrame(now, sentAfter fabric.Instant, rack *
 		// The guest may have sent it just before it left.
 		lifecycle.host.counters.PortInactive++
 		return nil
-	case entry.seenAt == 0 && !entry.isResumed || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
+	case entry.activity == activityPrepared && !isRARP:
+		// The guest has arrived while no process ran, so it may leave within minPortLocationEpoch.
 		lifecycle.beginLocationEpoch(now, sentAfter, rack, index)
+	case entry.seenAt == 0 && !entry.isResumed || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
+		lifecycle.beginLocationEpoch(now, sentAfter.Add(minPortLocationEpoch), rack, index)
 	case entry.seenAt == 0 && entry.isAccepted():
 		// The switches have confirmed the location epoch since the restart, so it remains durable.
 		if port.key == entry.key {
@@ -205,7 +205,7 @@ func (lifecycle *lifecycle) admitPortFrame(now, sentAfter fabric.Instant, rack *
 		// The guest has not just arrived, so it may leave within minPortLocationEpoch.
 		lifecycle.announceGuest(now, rack, index)
 	case entry.activity == activitySuperseded && port.isFailback(entry, frame):
-		lifecycle.beginLocationEpoch(now, sentAfter, rack, index)
+		lifecycle.beginLocationEpoch(now, sentAfter.Add(minPortLocationEpoch), rack, index)
 	case entry.activity == activitySuperseded:
 		// The location epoch continues, so that the switches back off if the MAC is alive in two racks.
 		lifecycle.activate(now, rack, index)

@@ -254,3 +254,31 @@ func TestProbeWithoutIPUsesFirstAndLatestGuestIPs(t *testing.T) {
 		t.Errorf("the probes are for %v, expected %v", actual, expected)
 	}
 }
+
+// The first frame after a restart does not show when the guest has arrived, and so not how long it stays.
+func TestOnlyRARPDatesRestoredPreparedPortAhead(t *testing.T) {
+	vm := makeVM(1, false)
+	for expectedLead, frame := range map[time.Duration][]byte{0: newDataFrame(vm.MAC), minPortLocationEpoch: packet.AppendRARP(nil, vm.MAC)} {
+		f, _ := newPortFixture(t, Arrival{VM: vm, State: api.VMInactive, IsRestored: true})
+		f.sendFromPort(vm, frame)
+		if lead := f.host.racksByID[testRack].vms.findActive(getKey(vm)).seenAt.Sub(f.Now); lead != expectedLead {
+			t.Errorf("the frame %x dates the guest %v ahead, expected %v", frame, lead, expectedLead)
+		}
+	}
+}
+
+func TestActivationVersionIsThatOfActivateVM(t *testing.T) {
+	vm := makeVM(1, true)
+	for _, state := range []api.VMState{api.VMInactive, api.VMSuperseded} {
+		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 20})
+		f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 10, State: state, Port: new(recordingPort)}))
+		f.RunFor(time.Second)
+		sequence, revision := f.host.GetActivationVersion(f.Now, testRack, getKey(vm))
+		f.expectState(vm, state)
+		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+		if status, _ := f.host.GetVM(testRack, getKey(vm)); status.Sequence != sequence || status.Revision != revision {
+			t.Errorf("%s: the version is %d, %d, expected the predicted %d, %d", state, status.Sequence, status.Revision, sequence, revision)
+		}
+	}
+}

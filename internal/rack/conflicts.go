@@ -46,7 +46,17 @@ func (announcer *announcer) numberLocationEpoch(now fabric.Instant, rack *rack, 
 			entry.sequence, entry.revision = deleted.sequence, deleted.revision
 			entry.beginClaim(claimOrdinary, announcer.host.readFabricTime(now, rack))
 		}
-		rack.vms.release(index)
+	}
+}
+
+// setActivationVersion gives entry the version of its activation. It changes nothing else, so entry may be a copy.
+func (announcer *announcer) setActivationVersion(now fabric.Instant, rack *rack, entry *vm) {
+	switch entry.activity {
+	case activitySuperseded:
+		entry.beginClaim(claimReclaiming, announcer.host.readFabricTime(now, rack))
+	case activityPrepared:
+		announcer.numberLocationEpoch(now, rack, entry)
+	case activityActive, activityFailed, activityFailedInactive:
 	}
 }
 

@@ -105,3 +105,10 @@ func (table *vmTable) expireDeletions(now fabric.Instant) {
 		}
 	}
 }
+
+// endDeletion follows numberLocationEpoch, whose version replaces any deletion of key.
+func (table *vmTable) endDeletion(key fabric.Key) {
+	if index, isFound := table.deletedByKey[key]; isFound {
+		table.release(index)
+	}
+}

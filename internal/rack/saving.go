@@ -23,12 +23,16 @@ func (host *Host) GetLocationEpochRevision(now fabric.Instant, id fabric.RackID,
 	return 0
 }
 
-// GetActivationRevision is GetLocationEpochRevision for the activation of the inactive or superseded VM with key. It follows FixSequence.
-func (host *Host) GetActivationRevision(now fabric.Instant, id fabric.RackID, key fabric.Key) fabric.Timestamp {
-	if rack, index, err := host.findVM(id, key); err == nil {
-		return host.getLocationEpochRevision(now, rack, &rack.vms.entries[index])
+// GetActivationVersion returns the VMStatus.Sequence and VMStatus.Revision that ActivateVM would give the inactive or superseded,
+// managed VM with key. It follows FixSequence.
+func (host *Host) GetActivationVersion(now fabric.Instant, id fabric.RackID, key fabric.Key) (fabric.Sequence, fabric.Timestamp) {
+	rack, index, err := host.findVM(id, key)
+	if err != nil {
+		return 0, 0
 	}
-	return 0
+	activated := rack.vms.entries[index]
+	host.announcer.setActivationVersion(now, rack, &activated)
+	return activated.sequence, activated.getSavedRevision()
 }
 
 // FixSequence gives an inactive VM the number that it will take at its activation, unless it has one.

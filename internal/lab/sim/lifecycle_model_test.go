@@ -325,11 +325,23 @@ func (m *lifecycleModel) runModel(duration time.Duration) {
 func TestLifecycleModel(t *testing.T) {
 	t.Parallel()
 	for seed := *firstLifecycleSeed; seed < *firstLifecycleSeed+*lifecycleSeedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { startLifecycleModel(t, seed).runRounds() })
-		})
+		runLifecycleSeed(t, seed)
 	}
+}
+
+// Each of these seeds has restarted a rack process after an activation that its disk had stored only in part.
+func TestLifecycleModelWithSavedSeeds(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int{7305073, 7305439} {
+		runLifecycleSeed(t, seed)
+	}
+}
+
+func runLifecycleSeed(t *testing.T, seed int) {
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Parallel()
+		synctest.Test(t, func(t *testing.T) { startLifecycleModel(t, seed).runRounds() })
+	})
 }
 
 func (m *lifecycleModel) runRounds() {
