@@ -71,7 +71,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A guest loses frames in its TAP device or its egress queue | | only read |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
-| [Duplicates after a restart of every node](blackbox-after-one-migration.md) | | seen once in `test/blackbox`, on shared cores |
 | [An idle source after a failed libvirt migration](bugs/idle-source-is-unreachable-after-late-abort.md) | `lifecycle/idle_source_is_unreachable_after_late_abort` | |
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |

@@ -102,7 +102,7 @@ func (agent *Agent) takeSnapshot(name api.VMName) vmSnapshot {
 	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: agent.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs, FurtherIPs: status.FurtherIPs}
 	// The counters change with each frame, and begin anew with each process.
 	snapshot.saved.Drops, snapshot.saved.NextDevice = nil, nil
-	snapshot.saved.GuestTargets, snapshot.saved.LocationEpochTimes = status.ProbeTargets, status.LocationEpochTimes
+	snapshot.saved.GuestTargets, snapshot.saved.LocationEpochTimes, snapshot.saved.HasSeenGuest = status.ProbeTargets, status.LocationEpochTimes, status.HasSeenGuest
 	snapshot.saved.HasExpiredDeparture, snapshot.saved.IsConfigured = status.HasExpiredDeparture, snapshot.isConfigured && snapshot.detached == nil
 	if attached := snapshot.attached; attached != nil {
 		snapshot.saved.IsConfigured = attached.origin.IsConfigured

@@ -286,3 +286,25 @@ func TestRenamingIsRefusedOnlyWhileTheStoreIsNeeded(t *testing.T) {
 		expectRefusal(func(next *config.RackHost) { rename(next); next.Racks = []config.Rack{{ID: 1}} }, true)
 	})
 }
+
+func TestRestartKeepsWhetherGuestHasArrived(t *testing.T) {
+	runWithMachine(t, func(machine *testMachine) {
+		guest := newVM(1)
+		guest.TAP, guest.IsManaged = "tap1", false
+		device := machine.devices.CreateDevice(guest.TAP, func([]byte) {})
+		machine.restartProcess()
+		machine.requireNoError(callAgent(machine, (*agent.Agent).AttachVM, guest))
+		for _, expected := range []bool{false, true} {
+			if expected {
+				device.SendFrame(machine.getNow(), packet.AppendUDP(nil, &packet.UDP{SourceMAC: guest.MAC, DestinationMAC: newVM(2).MAC}))
+			}
+			for range 2 {
+				machine.runFor(100 * time.Millisecond)
+				machine.restartProcess()
+				if status := machine.expectState(guest, api.VMPending); status.HasSeenGuest != expected {
+					t.Errorf("HasSeenGuest is %t after a restart, expected %t", status.HasSeenGuest, expected)
+				}
+			}
+		}
+	})
+}

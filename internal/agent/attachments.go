@@ -96,7 +96,7 @@ func (agent *Agent) addVM(added, previous *attachment) error {
 func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 	name, arrival := added.origin.GetName(), newArrival(&added.origin.VM)
 	arrival.State, arrival.IsRestored, arrival.AbortedOffer, arrival.Revision = added.origin.State, added.isRestored, added.abortedOffer, added.origin.Revision
-	arrival.HasExpiredDeparture = added.origin.HasExpiredDeparture
+	arrival.HasExpiredDeparture, arrival.HasSeenGuest = added.origin.HasExpiredDeparture, added.origin.HasSeenGuest
 	arrival.IsConfigured, arrival.LocationEpochTimes = added.origin.IsConfigured, added.origin.LocationEpochTimes
 	if hasDevice(&added.origin.VM) {
 		arrival.Port, arrival.GuestIPs, arrival.FurtherIPs = cmp.Or[rack.Port](added.device, missingPort{}), added.origin.GuestIPs, added.origin.FurtherIPs

@@ -34,6 +34,8 @@ type savedVM struct {
 	Standby *savedStandby `json:"standby,omitempty"`
 	// HasExpiredDeparture is rack.VMStatus.HasExpiredDeparture.
 	HasExpiredDeparture bool `json:"departure_expired,omitempty"`
+	// HasSeenGuest is rack.VMStatus.HasSeenGuest.
+	HasSeenGuest bool `json:"guest_seen,omitempty"`
 	// ImportedFileTime is the modification time of an imported file with a device but no Identity, until that VM is restored.
 	ImportedFileTime time.Time `json:"file_time,omitzero"`
 	// Deletion is an earlier VM with this address, whose withdrawal no switch has answered. Only an inactive VM has one.

@@ -161,6 +161,7 @@ func (agent *Agent) saveActivation(name api.VMName) error {
 		case snapshot.state == api.VMInactive || snapshot.state == api.VMSuperseded:
 			agent.host.FixSequence(now, name.Rack, name.GetKey())
 			*snapshot = agent.takeSnapshot(name)
+			saved.HasSeenGuest = !saved.IsManaged && hasDevice(&saved.VM)
 			if agent.markActive(now, saved); saved.IsManaged {
 				saved.Sequence, saved.Revision = agent.host.GetActivationVersion(now, name.Rack, name.GetKey())
 			}

@@ -186,6 +186,9 @@ func (lifecycle *lifecycle) admitPortFrame(now, sentAfter fabric.Instant, rack *
 		lifecycle.host.prober.recordGuestIP(now, rack, port, entry, claimedIP.ToIPv4())
 	}
 	lifecycle.host.prober.recordProbeTarget(now, rack, port, entry, frame)
+	if entry.mayPrecedeGuest() {
+		lifecycle.observePresence(rack, entry)
+	}
 	switch {
 	case entry.activity == activitySuperseded && sentAfter < port.supersededAt && !isProbeReply(frame):
 		// The guest may have sent it just before it left.
@@ -194,7 +197,7 @@ func (lifecycle *lifecycle) admitPortFrame(now, sentAfter fabric.Instant, rack *
 	case entry.activity == activityPrepared && !isRARP:
 		// The guest has arrived while no process ran, so it may leave within minPortLocationEpoch.
 		lifecycle.beginLocationEpoch(now, sentAfter, rack, index)
-	case entry.seenAt == 0 && !entry.isResumed || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
+	case entry.seenAt == 0 && entry.presence == presenceAwaited || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
 		lifecycle.beginLocationEpoch(now, sentAfter.Add(minPortLocationEpoch), rack, index)
 	case entry.seenAt == 0 && entry.isAccepted():
 		// The switches have confirmed the location epoch since the restart, so it remains durable.
@@ -218,4 +221,11 @@ func (lifecycle *lifecycle) admitPortFrame(now, sentAfter fabric.Instant, rack *
 		entry.senderIP, entry.senderIPAt = ip, now
 	}
 	return entry
+}
+
+// observePresence accompanies a change of VMStatus.HasSeenGuest. That is not kept for a further MAC, which floats.
+func (lifecycle *lifecycle) observePresence(rack *rack, entry *vm) {
+	if entry.hasPort && !rack.isVirtual(entry.key) {
+		lifecycle.host.observeChange(rack.id, entry.key)
+	}
 }

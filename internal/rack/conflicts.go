@@ -109,7 +109,10 @@ func (host *Host) RestoreLocationEpoch(now fabric.Instant, id fabric.RackID, key
 
 // restoreRevision continues the location epoch of an earlier process, so a claim that another rack has made meanwhile is the later one.
 func (announcer *announcer) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp, times LocationEpochTimes) {
-	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
+	if entry.activity != activityPrepared {
+		entry.presence = presenceUnknown
+	}
+	if entry.mayHaveExpired = true; entry.isManaged {
 		entry.restore(saved, times)
 	} else {
 		entry.presentAt, entry.locationEpoch = now.Add(min(0, time.Duration(saved-fabric.Timestamp(announcer.host.readWallClock(now))))), locationEpochKnown

@@ -135,8 +135,7 @@ func (bridge *bridge) switchPortFrame(now, sentAfter fabric.Instant, rack *rack,
 	}
 	destination := packet.GetDestination(frame)
 	target := rack.findReceiver(fabric.Key{VNI: key.VNI, MAC: destination})
-	// A port whose guest has sent nothing may be attached ahead of a migration.
-	isForLink := target == nil || target.hasPort && target.seenAt == 0 && !rack.migrations.isAnnounced(now, target.key)
+	isForLink := target == nil || target.mayPrecedeGuest() && !rack.migrations.isAnnounced(now, target.key)
 	if (destination.IsMulticast() || !isForLink && target.hasPort) && rack.needsReview(source, frame) {
 		host.bridge.sendLinkFrame(now, rack, source, frame, originPortUnreviewed)
 		return

@@ -64,3 +64,25 @@ func TestPortsAreSwitchedInsideTheRack(t *testing.T) {
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(neighbor)))
 	expectDelivery("broadcast after a deletion", [4]int{0, 0, 1, 0}, 1, sendUDP(sender.MAC, fabric.BroadcastMAC))
 }
+
+func TestLocalFrameAlsoTakesLinkOnlyWhileGuestMayBeElsewhere(t *testing.T) {
+	sender, unmanaged, managed := makeVM(1, true), makeVM(2, false), makeVM(2, true)
+	for name, test := range map[string]struct {
+		arrival           Arrival
+		expectedLinkCount uint64
+	}{
+		"attached ahead":           {Arrival{VM: unmanaged}, 1},
+		"restored ahead":           {Arrival{VM: unmanaged, IsRestored: true}, 1},
+		"restored after its guest": {Arrival{VM: unmanaged, IsRestored: true, HasSeenGuest: true}, 0},
+		"restored and managed":     {Arrival{VM: managed, Sequence: 10, IsRestored: true}, 0},
+	} {
+		f, port := newPortFixture(t, test.arrival)
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: sender, Port: new(recordingPort)}))
+		port.frames = nil
+		sentBefore := f.host.counters.FramesSent
+		f.sendFromPort(sender, packet.AppendUDP(nil, &packet.UDP{SourceMAC: sender.MAC, DestinationMAC: unmanaged.MAC}))
+		if linkCount := f.host.counters.FramesSent - sentBefore; len(port.frames) != 1 || linkCount != test.expectedLinkCount {
+			t.Errorf("%s: the port got %d frames and the links %d, expected 1 and %d", name, len(port.frames), linkCount, test.expectedLinkCount)
+		}
+	}
+}

@@ -118,3 +118,24 @@ const (
 
 // endContest follows a notice, or an activation.
 func (entry *vm) endContest() { entry.locationEpoch = min(entry.locationEpoch, locationEpochKnown) }
+
+// presence is what the rack knows of the guest while vm.seenAt is zero.
+type presence uint8
+
+const (
+	// presenceAwaited has not arrived, so its first frame begins a location epoch.
+	presenceAwaited presence = iota
+	// presenceUnknown may have been here for long, or be in another rack.
+	presenceUnknown
+	// presenceRestored was here when the earlier process ended.
+	presenceRestored
+)
+
+// hasSeenGuest reports whether the guest is known to have been here in this location epoch, and not to have stopped since.
+func (entry *vm) hasSeenGuest() bool { return entry.seenAt != 0 || entry.presence == presenceRestored }
+
+// mayPrecedeGuest reports whether the port of entry may be attached ahead of a migration, while the address is in another rack.
+// A managed VM takes its address at the attach.
+func (entry *vm) mayPrecedeGuest() bool {
+	return entry.hasPort && !entry.isManaged && !entry.hasSeenGuest()
+}

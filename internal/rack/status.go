@@ -30,6 +30,8 @@ type VMStatus struct {
 	// HasExpiredDeparture means that the pause of an active VM has timed out. The target may have claimed the address
 	// all the same, so ActivateVM is still a cancellation.
 	HasExpiredDeparture bool
+	// HasSeenGuest means that the guest of an unmanaged port has arrived. Until then, frames for it also go to the fabric.
+	HasSeenGuest bool
 	// MACs is that of Arrival. VirtualMACs holds the MACs of VRRP that the port uses without listing them.
 	MACs, VirtualMACs []fabric.MAC
 	// Drops counts since the VM's arrival in this process.
@@ -73,6 +75,7 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	if status.Revision = host.getSavedRevision(entry); entry.isManaged {
 		status.Sequence = entry.sequence
 	}
+	status.HasSeenGuest = entry.hasPort && !entry.isManaged && entry.hasSeenGuest()
 	status.Refusal, status.IsAnswered = rack.describeRefusal(entry.key)
 	switch {
 	case entry.activity.isFailed():

@@ -13,7 +13,9 @@ import (
 // suspendAnnouncement replaces the rounds of the VM at index by probes of its port.
 func (rack *rack) suspendAnnouncement(now fabric.Instant, index slot) {
 	entry := &rack.vms.entries[index]
-	entry.isResumed, entry.seenAt = entry.isResumed || entry.seenAt != 0, 0
+	if entry.hasSeenGuest() {
+		entry.presence, entry.seenAt = presenceUnknown, 0
+	}
 	entry.lowerAcceptance(acceptanceOutdated)
 	if rack.vms.setPending(entry, false); entry.hasPort {
 		rack.scheduleUnseenProbe(now, index)
