@@ -44,3 +44,21 @@ func TestRecordOfSourceRackReleasesOnlyThatRacksCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyIsNotTunneledToTheRackOfItsOriginal(t *testing.T) {
+	const nextRack = remoteRack + 100
+	for target, expectedCount := range map[fabric.RackID]int{nextRack: 1, remoteRack: 0} {
+		f, attachment := newConvergedFixture(t), remoteAttachment
+		attachment.Rack = nextRack
+		f.send(&wire.Attachments{Records: []fabric.Attachment{attachment}})
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindMigration, Rack: localRack, Target: localRack, Key: remoteAddress.Key}))
+		f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC)))
+		id := f.listSentPackets(packet.KindUnicast)[0].CopyID
+		f.injectDatagram(node.DataChannel, remoteSwitch.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindNack, Sender: remoteSwitch.RouterID, CopyID: id, Target: target, ExcludedRack: nextRack + 1,
+		}))
+		if sent := f.listSentPackets(packet.KindUnicast); len(sent) != expectedCount {
+			t.Errorf("tunneled %+v for the target %d, expected %d frames", sent, target, expectedCount)
+		}
+	}
+}

@@ -220,3 +220,22 @@ func TestFrameForRackWithoutAttachmentsTakesARelay(t *testing.T) {
 		t.Errorf("expected a path request, and one frame through the relay: %+v", status)
 	}
 }
+
+func TestRelayedAnswerEndsWithTheLinkThatItMayHaveReported(t *testing.T) {
+	for lastQuality, expectedDetourCount := range map[packet.LinkQuality]uint64{packet.LinkFlapping: 1, packet.LinkUnusable: 0} {
+		f, withdrawn := newLinkDownFixture(t), remoteAttachment
+		withdrawn.Switch, withdrawn.Endpoint, withdrawn.State = stranger.RouterID, stranger.Address, fabric.LinkDown
+		f.send(&wire.Attachments{Records: []fabric.Attachment{withdrawn}}, &wire.Reachability{Added: []fabric.RouterID{stranger.RouterID}})
+		f.injectPathReply(packet.LinkFlapping, f.Now)
+		relayed := packet.Packet{
+			Kind: packet.KindPathReply, Sender: stranger.RouterID, Ingress: self.RouterID, Rack: remoteRack, Quality: packet.LinkGood, RequestedAt: f.Now, IsRelayed: true,
+		}
+		f.injectDatagram(node.DataChannel, stranger.Address, packet.Append(nil, &relayed))
+		f.RunFor(10 * time.Millisecond)
+		f.injectPathReply(lastQuality, f.Now)
+		f.sendOutboundFrames(1)
+		if detourCount := f.edge.GetStatus(f.Now).Counters.Detours; detourCount != expectedDetourCount {
+			t.Errorf("after the quality %v, %d frames took the relay, expected %d", lastQuality, detourCount, expectedDetourCount)
+		}
+	}
+}

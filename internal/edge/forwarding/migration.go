@@ -163,6 +163,8 @@ func (f *Forwarder) RouteNack(now fabric.Instant, id packet.CopyID, target, excl
 	default:
 		if retained := f.migrations.releaseCopy(id); retained != nil {
 			f.Counters.CopiesReleased++
+			// A newer record has redirected the frame, and the VM is returning. A tunnel would lead to a switch that has had it.
+			retained.IsRedirected = retained.IsRedirected || retained.Rack == target
 			f.migrations.forwardToTarget(now, retained, target, excluded)
 		}
 	}

@@ -232,6 +232,10 @@ func (search *pathSearch) mergeDirect(answer pathAnswer) {
 	case answer.requestedAt == 0:
 		previous.quality, previous.avoidedUntil = min(previous.quality, answer.quality), answer.avoidedUntil
 	case answer.requestedAt >= previous.requestedAt:
+		if answer.quality < previous.quality && search.relay.requestedAt <= answer.requestedAt {
+			// The relay may have reported this link, and passes on no answer that it is unusable. Its next answer shows another.
+			search.relay.quality = min(search.relay.quality, answer.quality)
+		}
 		*previous = answer
 	}
 }
