@@ -11,7 +11,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
 | A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
-| A migrant's frame passes a switch twice | | blackbox seed 9409, whose timing a seed does not fix |
 | A restarted switch takes an older location | | exemption 1 of the checker |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
 | The addresses of an expired rack return | | a [design limit](timeouts.md#the-view): no disk holds attachments |
@@ -68,10 +67,9 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A guest loses frames in its TAP device or its egress queue | | only read |
+| A guest loses frames in its TAP device | | only read |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
-| [An idle source after a failed libvirt migration](bugs/idle-source-is-unreachable-after-late-abort.md) | `lifecycle/idle_source_is_unreachable_after_late_abort` | |
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |

@@ -29,6 +29,13 @@ A binary of another session version would keep the sockets open without using th
 The quadratic cost was `netlink.AddrList`, which dumps every address of the namespace and filters afterwards. The kernel filters only under `NETLINK_GET_STRICT_CHK`.
 What remained was 1.9 ms per port for some 16 netlink requests, and at 4 s the kernel's queues overflowed. A device that the previous program had in use needs none of them: the check of each second follows anyway.
 
+## Frames that the process holds
+
+The first version lost the queue of an egress rate, and that of an inactive port. Both are now part of the handover. Sending the first one before the exit was rejected: up to 8 MB at once would overflow the switch's socket.
+
+A migration lost the egress queue too, which lasts 2.6 s at 100 kbit/s. It now drains at its rate after the guest has left. Those frames are marked as a managed VM's, so that no switch learns from them.
+Frames that could claim an address in the old rack are still dropped: control protocols, and those from a further MAC, which the destination would take for a failover.
+
 ## What is missed
 
 The goal for a crash was 1.5 s. With shared netlink sockets, the dying process still needed 3.5 to 4.9 s to exit, which I attribute to the close of 2,000 TAP descriptors, each under the RTNL lock. Nothing can start before that, because it holds the ports. The start then took 3.8 to 5.5 s, because it checks each redirection.

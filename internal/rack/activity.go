@@ -100,6 +100,7 @@ func (lifecycle *lifecycle) supersedeVM(now fabric.Instant, rack *rack, entry *v
 	if port := rack.ports.byKey[entry.key]; port != nil {
 		owner, port.supersededAt = port.key, now
 	}
+	rack.watchVacancy(now, rack.vms.byKey[entry.key])
 	lifecycle.host.observeChange(rack.id, owner)
 }
 

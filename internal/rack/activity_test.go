@@ -120,7 +120,7 @@ func TestSupersededPortNeedsLaterFrameToReclaim(t *testing.T) {
 	f.deliverAck(vm, 100, 200, false)
 	f.host.HandlePortFrame(f.Now, f.Now.Add(-time.Millisecond), testRack, getKey(vm), newDataFrame(vm.MAC))
 	f.host.AnnounceAll(f.Now)
-	f.expectOutputs(3 * time.Second)
+	f.expectOutputs(3*time.Second, "1s vacancy query", "2s vacancy query", "3s vacancy query")
 	if f.expectState(vm, api.VMSuperseded); len(port.frames) == 0 {
 		t.Error("the guest was not probed")
 	}

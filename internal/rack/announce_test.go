@@ -29,7 +29,9 @@ func (f *fixture) expectOutputs(duration time.Duration, expected ...string) []ra
 			actual = append(actual, fmt.Sprint(output.At.Sub(start), [...]string{1: " GARP", 2: " reply", 3: " RARP"}[arp.Operation]))
 		}
 		for _, entry := range output.Announcements {
-			if counts[output.Link]++; output.Link == f.Links[0] {
+			if counts[output.Link]++; output.Link == f.Links[0] && entry.IsVacancyQuery() {
+				actual = append(actual, fmt.Sprint(output.At.Sub(start), " vacancy query"))
+			} else if output.Link == f.Links[0] {
 				actual = append(actual, fmt.Sprintf("%v #%d%s", output.At.Sub(start), entry.Sequence, map[bool]string{true: " deleted"}[entry.IsDeleted]))
 			}
 		}

@@ -21,11 +21,19 @@ type Handover struct {
 	Racks      []RackHandover `json:"racks"`
 }
 
-// RackHandover has the links of one rack that were up.
+// RackHandover has the links of one rack that were up, and its queued frames.
 type RackHandover struct {
 	ID         fabric.RackID    `json:"id"`
 	FabricTime fabric.Timestamp `json:"fabric_time"`
 	Links      []LinkHandover   `json:"links"`
+	Ports      []portHandover   `json:"ports,omitempty"`
+}
+
+// portHandover has the frames that wait in the process: those from a port above its egress rate, and those for a guest that has yet to arrive.
+type portHandover struct {
+	Key      fabric.Key     `json:"key"`
+	Egress   []queuedEgress `json:"egress,omitempty"`
+	Awaiting []queuedFrame  `json:"awaiting,omitempty"`
 }
 
 // LinkHandover has the BFD session and the token of one link.
@@ -54,7 +62,7 @@ func (host *Host) ExportHandover(now fabric.Instant) Handover {
 	handover := Handover{ExportedAt: now}
 	for index := range host.racks {
 		rack := &host.racks[index]
-		exported := RackHandover{ID: rack.id, FabricTime: rack.holdover.Read(now)}
+		exported := RackHandover{ID: rack.id, FabricTime: rack.holdover.Read(now), Ports: rack.exportQueuedFrames()}
 		for linkIndex := range rack.links {
 			if link := &rack.links[linkIndex]; link.session.IsUp() {
 				exported.Links = append(exported.Links, LinkHandover{link.peer, link.number, link.session.GetHandover(), link.token.epoch, link.token.clock.Read(now)})
@@ -76,6 +84,7 @@ func (host *Host) ResumeHandover(now fabric.Instant, handover Handover) {
 			continue
 		}
 		rack.holdover.Add(handover.ExportedAt, exported.FabricTime)
+		host.bridge.resumeQueuedFrames(rack, exported.Ports)
 		for _, saved := range exported.Links {
 			index := slices.IndexFunc(rack.links, func(candidate link) bool { return candidate.peer == saved.Peer && candidate.number == saved.Number })
 			if index < 0 {
@@ -86,6 +95,35 @@ func (host *Host) ResumeHandover(now fabric.Instant, handover Handover) {
 			link.token.clock.Add(handover.ExportedAt, saved.TokenTime)
 			link.heardAt, link.hasRestarted, link.peerDiscriminator = now, true, saved.Session.RemoteDiscriminator
 			host.lag.applyTransition(now, rack, link, link.session.Resume(now, saved.Session))
+		}
+	}
+}
+
+func (rack *rack) exportQueuedFrames() (ports []portHandover) {
+	for key, port := range rack.ports.byKey {
+		exported := portHandover{Key: key, Egress: port.egress.frames}
+		if arrival := rack.migrations.arrivals[key]; arrival != nil {
+			exported.Awaiting = arrival.queue
+		}
+		if key == port.key && len(exported.Egress)+len(exported.Awaiting) > 0 {
+			ports = append(ports, exported)
+		}
+	}
+	return ports
+}
+
+// resumeQueuedFrames sends nothing, because the links may not have their keys yet.
+func (bridge *bridge) resumeQueuedFrames(rack *rack, ports []portHandover) {
+	for _, exported := range ports {
+		port := rack.ports.byKey[exported.Key]
+		if port == nil {
+			continue
+		}
+		for _, queued := range exported.Egress {
+			bridge.shaper.enqueueFrame(rack.id, port, queued)
+		}
+		if arrival := rack.migrations.arrivals[exported.Key]; arrival != nil {
+			arrival.queue = exported.Awaiting
 		}
 	}
 }

@@ -37,9 +37,10 @@ type migration struct {
 	queue []queuedFrame
 }
 
+// queuedFrame is also part of a Handover.
 type queuedFrame struct {
 	Delivery
-	queuedAt fabric.Instant
+	QueuedAt fabric.Instant
 }
 
 func (current *migration) stop(now fabric.Instant) {

@@ -152,7 +152,7 @@ func (migrator *Migrator) finishArrival(now fabric.Instant, rack *rack, key fabr
 }
 
 func (migrator *Migrator) expireQueuedFrames(now fabric.Instant, arrival *migration) {
-	for len(arrival.queue) > 0 && now.Sub(arrival.queue[0].queuedAt) > packet.MaxDowntime {
+	for len(arrival.queue) > 0 && now.Sub(arrival.queue[0].QueuedAt) > packet.MaxDowntime {
 		migrator.dropQueuedFrame(now, arrival.queue[0].Delivery)
 		arrival.queue = arrival.queue[1:]
 	}

@@ -100,14 +100,14 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		host.counters.PortSource++
 		return
 	}
-	if port.policy.EgressRate == 0 && len(port.egress.frames) == 0 || host.bridge.shaper.admitFrame(now, sentAfter, host, id, port, frame) {
+	if port.policy.EgressRate == 0 && len(port.egress.frames) == 0 || host.bridge.shaper.admitFrame(now, sentAfter, host, rack, port, frame) {
 		host.bridge.switchPortFrame(now, sentAfter, rack, port, frame)
 	}
 }
 
 // switchPortFrame is HandlePortFrame for a frame that is within the egress rate.
 func (bridge *bridge) switchPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) {
-	host, key := bridge.host, port.key
+	host := bridge.host
 	if reason := rack.checkPortFrame(port, frame); reason != portpolicy.Permitted {
 		host.counters.countPortDrop(port, reason)
 		port.traffic.recordDrop(frame, reason)
@@ -130,10 +130,14 @@ func (bridge *bridge) switchPortFrame(now, sentAfter fabric.Instant, rack *rack,
 		host.bridge.rejectOversize(now, port, frame)
 		return
 	}
-	if host.Router.answerRequest(now, rack, port, frame) {
-		return
+	if !host.Router.answerRequest(now, rack, port, frame) {
+		bridge.forwardPortFrame(now, rack, port, source, frame)
 	}
-	destination := packet.GetDestination(frame)
+}
+
+// forwardPortFrame passes an admitted frame of source, a VM of port, to a link and to its destinations in rack.
+func (bridge *bridge) forwardPortFrame(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) {
+	host, key, destination := bridge.host, port.key, packet.GetDestination(frame)
 	target := rack.findReceiver(fabric.Key{VNI: key.VNI, MAC: destination})
 	isForLink := target == nil || target.mayPrecedeGuest() && !rack.migrations.isAnnounced(now, target.key)
 	if (destination.IsMulticast() || !isForLink && target.hasPort) && rack.needsReview(source, frame) {

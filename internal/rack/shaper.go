@@ -7,6 +7,7 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/portpolicy"
 )
 
 // A port with an egress rate queues its excess, because TCP answers the drops of a plain limit with timeouts (journal/fairness.md).
@@ -28,9 +29,12 @@ type egressQueue struct {
 	byteCount int
 }
 
+// queuedEgress is also part of a Handover.
 type queuedEgress struct {
-	sentAfter fabric.Instant
-	frame     []byte
+	SentAfter fabric.Instant `json:"sent_after"`
+	Frame     []byte         `json:"frame"`
+	// WasActive means that the port was active when it sent Frame.
+	WasActive bool `json:"was_active"`
 }
 
 // shaper holds the ports with queued frames.
@@ -57,7 +61,7 @@ func (queue *egressQueue) chargeFrame(now fabric.Instant, rate api.BitRate, fram
 }
 
 // admitFrame reports whether port may send frame now. Otherwise it has queued or dropped it.
-func (s *shaper) admitFrame(now, sentAfter fabric.Instant, host *Host, id fabric.RackID, port *attachedPort, frame []byte) bool {
+func (s *shaper) admitFrame(now, sentAfter fabric.Instant, host *Host, rack *rack, port *attachedPort, frame []byte) bool {
 	queue, rate := &port.egress, port.policy.EgressRate
 	if len(queue.frames) == 0 && queue.chargeFrame(now, rate, frame, shaperBurst) ||
 		len(frame) >= packet.EthernetHeaderSize && packet.IsGuestControl(frame) && queue.chargeFrame(now, rate, frame, controlBurst) {
@@ -67,30 +71,52 @@ func (s *shaper) admitFrame(now, sentAfter fabric.Instant, host *Host, id fabric
 		host.counters.countPortDrop(port, api.DropEgressRate)
 		return false
 	}
-	if len(queue.frames) == 0 {
-		s.waiting = append(s.waiting, waitingPort{id, port})
-	}
-	queue.frames, queue.byteCount = append(queue.frames, queuedEgress{sentAfter, slices.Clone(frame)}), queue.byteCount+max(len(frame), minChargedSize)
+	s.enqueueFrame(rack.id, port, queuedEgress{sentAfter, slices.Clone(frame), rack.isPortActive(port)})
 	return false
 }
 
-// releaseFrames sends the frames that are due, and returns the next deadline. Those of a port that has gone are dropped.
+func (s *shaper) enqueueFrame(id fabric.RackID, port *attachedPort, added queuedEgress) {
+	queue := &port.egress
+	if len(queue.frames) == 0 {
+		s.waiting = append(s.waiting, waitingPort{id, port})
+	}
+	queue.frames, queue.byteCount = append(queue.frames, added), queue.byteCount+max(len(added.Frame), minChargedSize)
+}
+
+// releaseFrames sends the frames that are due, also of a guest that has left, and returns the next deadline.
 func (s *shaper) releaseFrames(now fabric.Instant, host *Host) fabric.Instant {
 	deadline := fabric.Never
 	s.waiting = slices.DeleteFunc(s.waiting, func(entry waitingPort) bool {
 		port, queue, rack := entry.port, &entry.port.egress, host.racksByID[entry.rack]
-		for len(queue.frames) > 0 && rack != nil && rack.ports.byKey[port.key] == port {
+		for len(queue.frames) > 0 && rack != nil {
 			next := queue.frames[0]
-			if !queue.chargeFrame(now, port.policy.EgressRate, next.frame, shaperBurst) {
+			if !queue.chargeFrame(now, port.policy.EgressRate, next.Frame, shaperBurst) {
 				// Half of the burst is the slack for a late wake-up.
 				deadline = min(deadline, queue.paidAt.Add(-shaperBurst/2))
 				return false
 			}
-			queue.frames[0], queue.frames, queue.byteCount = queuedEgress{}, queue.frames[1:], queue.byteCount-max(len(next.frame), minChargedSize)
-			host.bridge.switchPortFrame(now, next.sentAfter, rack, port, next.frame)
+			queue.frames[0], queue.frames, queue.byteCount = queuedEgress{}, queue.frames[1:], queue.byteCount-max(len(next.Frame), minChargedSize)
+			switch isAttached := rack.ports.byKey[port.key] == port; {
+			case next.WasActive && (!isAttached || !rack.isPortActive(port)):
+				host.bridge.forwardLateFrame(now, rack, port, next.Frame)
+			case isAttached:
+				host.bridge.switchPortFrame(now, next.SentAfter, rack, port, next.Frame)
+			}
 		}
 		queue.frames, queue.byteCount = nil, 0
 		return true
 	})
 	return deadline
+}
+
+// forwardLateFrame passes on a frame whose guest has left since it sent that. It drops any that could claim an address here:
+// one of a control protocol, or from a further MAC.
+func (bridge *bridge) forwardLateFrame(now fabric.Instant, rack *rack, port *attachedPort, frame []byte) {
+	if rack.checkPortFrame(port, frame) != portpolicy.Permitted || bridge.isOversize(frame) ||
+		packet.GetSource(frame) != port.key.MAC || packet.IsGuestControl(frame) || packet.DecodeIPClaim(frame).Kind != packet.NoClaim {
+		bridge.host.counters.PortInactive++
+		return
+	}
+	// No switch learns from the frame of a managed VM.
+	bridge.forwardPortFrame(now, rack, port, &vm{key: port.key, presentAt: now, vmSettings: vmSettings{isManaged: true, hasPort: true}}, frame)
 }

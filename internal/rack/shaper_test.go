@@ -40,3 +40,50 @@ func TestEgressRateHoldsWithinRackAndSparesControlProtocols(t *testing.T) {
 	}
 	f.expectDrops(vm, api.PortDrops{api.DropEgressRate: uint64(3*stepCount - dataCount)})
 }
+
+func TestQueuedFramesOutlastMigrationAndPlannedRestart(t *testing.T) {
+	const frameCount = 20
+	vm := makeVM(1, true)
+	arrival, frame := Arrival{VM: vm, Sequence: 10, Policy: api.Policy{EgressRate: 100_000}}, newDataFrame(vm.MAC)
+	for name, interrupt := range map[string]func(f *fixture) *fixture{
+		"detach": func(f *fixture) *fixture {
+			_, err := f.host.RemoveVM(testRack, getKey(vm))
+			f.requireNoError(err)
+			return f
+		},
+		"supersession": func(f *fixture) *fixture {
+			f.deliverAck(vm, 10, 20, false)
+			f.RunFor(time.Second)
+			f.expectState(vm, api.VMSuperseded)
+			return f
+		},
+		"restart": func(f *fixture) *fixture { return f.handOver(t, arrival) },
+	} {
+		f, _ := newPortFixture(t, arrival)
+		f.RunFor(time.Millisecond)
+		for range frameCount {
+			f.sendFromPort(vm, frame)
+		}
+		sentCount := len(f.takeKind(packet.KindLinkFrame))
+		if sentCount == frameCount {
+			t.Fatal("no frame waits")
+		}
+		f = interrupt(f)
+		f.RunFor(time.Second)
+		if sentCount += len(f.takeKind(packet.KindLinkFrame)); sentCount != frameCount {
+			t.Errorf("%s: sent %d frames, expected %d", name, sentCount, frameCount)
+		}
+	}
+}
+
+func TestInactivePortSendsNoQueuedFrameAfterItsDetach(t *testing.T) {
+	vm := makeVM(1, true)
+	f, _ := newPortFixture(t, Arrival{VM: vm, State: api.VMInactive, Policy: api.Policy{EgressRate: 100_000}})
+	for range 20 {
+		f.sendFromPort(vm, newDataFrame(vm.MAC))
+	}
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	if f.RunFor(time.Second); f.host.counters.FramesSent != 0 {
+		t.Errorf("sent %d frames, expected none", f.host.counters.FramesSent)
+	}
+}

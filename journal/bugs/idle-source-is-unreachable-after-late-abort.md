@@ -7,7 +7,12 @@ Found by an independent tester (a model). `test/bugs/lifecycle/idle_source_is_un
 - **Got:** the source's port stays `superseded`, and gets no frame that its guest could answer.
 - **Cause:** the source is probed only just after it has lost its address. A guest that resumes at once answers, and takes the address back. One that resumes after 4 s does not.
 
-**Open.** Any frame of the guest ends it, and so does `vm activate`.
+**Fixed.** A superseded port asks its switches once a second whether any rack has the address, and probes its guest if none has.
 
-Probing a superseded port periodically would fix it. But an idle duplicate of a VM that runs elsewhere would then take the address again and again. The probes must depend on the
-withdrawal of the winning location, which a rack that has yielded does not learn.
+| option | why not |
+|---|---|
+| Probe a superseded port periodically | An idle duplicate of a VM that runs elsewhere would take the address again and again |
+| The switch tells the former rack of the withdrawal | It would have to remember former racks, and repeat that for as long as the guest is stopped |
+| The query of an attach | It counts a refusal each second in a rack that is at its address limit |
+
+It costs one entry per link and second for each superseded port, and keeps that port's tenant segment joined. The address of an unmanaged VM is withdrawn only by its timeout, so its idle guest waits for that.

@@ -38,6 +38,10 @@ func (s *Set) ReportFrameRefusal(l *links.Link, p *packet.Packet) {
 // with a sequence number has that of the table.
 func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, query *packet.Announcement) {
 	key, record := query.Key, fabric.Address{}
+	if query.IsVacancyQuery() {
+		s.answerVacancyQuery(now, l, key)
+		return
+	}
 	if s.links.AdmitSegment(now, l, key.VNI) {
 		tenant := s.Join(now, key.VNI)
 		if !s.LookUpAddress(now, tenant, key.MAC) && tenant.IsPartial() && query.Sequence != 0 && s.IsOnline {
@@ -55,6 +59,17 @@ func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, query *packet.Annou
 		s.links.Refuse(now, l, key.VNI, links.RefusedAddress)
 	}
 	s.links.QueueAck(l, ack)
+}
+
+// answerVacancyQuery answers only from a current table. It counts no refusal, because the rack asks for no address.
+func (s *Set) answerVacancyQuery(now fabric.Instant, l *links.Link, key fabric.Key) {
+	if !s.IsOnline || !l.IsPermitted(key.VNI) {
+		return
+	}
+	tenant := s.Join(now, key.VNI)
+	if record, _ := tenant.Get(key.MAC); s.LookUpAddress(now, tenant, key.MAC) && record.Location() == fabric.NoRack {
+		s.links.QueueAck(l, packet.NewVacancy(key))
+	}
 }
 
 // ReconfigureLink tells the rack of l about each of its addresses whose tenant segment configured permits or forbids anew.

@@ -1,0 +1,28 @@
+package rack
+
+import (
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+)
+
+// The guest of a superseded port may run again, as after a migration that has failed in its last step. If it is idle, only a probe
+// shows that. The rack probes it only while no rack has the address, or an idle duplicate would take that again and again.
+
+// watchVacancy schedules the next query for the VM at index, if that is a superseded port.
+func (rack *rack) watchVacancy(now fabric.Instant, index slot) {
+	if entry := &rack.vms.entries[index]; entry.activity == activitySuperseded && entry.hasPort && !rack.isVirtual(entry.key) {
+		rack.scheduleUnseenProbe(now, index)
+	}
+}
+
+func (announcer *announcer) queryVacancy(now fabric.Instant, rack *rack, index slot) {
+	announcer.sendQueries(now, rack, packet.NewVacancyQuery(rack.vms.entries[index].key), nil)
+	rack.watchVacancy(now, index)
+}
+
+// handleVacancy follows a switch's word that no rack has the address with key.
+func (prober *prober) handleVacancy(now fabric.Instant, rack *rack, key fabric.Key) {
+	if _, entry := rack.vms.findHosted(key); entry != nil && entry.activity == activitySuperseded && entry.hasPort {
+		prober.probeOwner(now, rack.ports.byKey[key], entry)
+	}
+}
