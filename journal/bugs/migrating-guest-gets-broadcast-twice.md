@@ -29,4 +29,13 @@ A migrating guest already misses each broadcast of its downtime, so its protocol
   `Presence.SeenAt` was no substitute: it is the previous poll of the loop, which can be a BFD interval earlier, and would drop fresh frames.
 - The arrival is now a time of the port. `presentAt` also moves at the guest's first frame, and would have dropped the broadcasts in flight at that moment.
 
-**Cost:** a broadcast that is delayed towards both racks until after the arrival is lost. A duplicate remains if the clocks differ by more than the downtime plus the delay to the old rack, or if a frame takes over 8 s.
+**Cost:** a broadcast that is delayed towards both racks until after the arrival is lost. A duplicate remains if the clocks differ by more than the downtime plus the delay to the old rack, or if a frame takes over 34 s.
+
+## On a saturated host
+
+`test/blackbox` without idle cores had queues of up to 20 s, and counted duplicates again.
+
+- Most had waited for 9 to 10 s. The send time had a period of 17 s, so those seemed to be from the future. Its unit is now 1 ms instead of 0.26 ms, which is still below any downtime.
+- **Open:** some had waited for only 3 to 5 s. The rack's fabric time is a lower bound, and a sample that is over 1 s late replaces it, as after a jump back. Frames then seem younger by that delay.
+  A restarted rack process also has no time of the arrival. Both were only read.
+  Keeping the highest time instead was rejected: after a real jump back, a guest that has just migrated would lose its broadcasts, ARP requests included, for up to 34 s. So would it if undated frames were dropped.

@@ -6,8 +6,8 @@ import (
 	"bilvane.example/evpn/api/fabric"
 )
 
-// sendTimeShift gives SendTime a unit of 262 µs, and a period of 17 s.
-const sendTimeShift = 18
+// sendTimeShift gives SendTime a unit of 1 ms, below any migration's downtime, and a period of 69 s, half of which counts as the past.
+const sendTimeShift = 20
 
 // SendTime holds the low bits of the fabric time at which a multicast frame entered the fabric, or zero if that is unknown.
 // A guest that has migrated since then may have read the frame in its previous rack.
