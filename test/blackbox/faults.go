@@ -74,8 +74,7 @@ func planFaults(record *Record, random *rand.Rand) {
 // expandFault returns the faults of template.Kind, with targets near rack.
 func expandFault(record *Record, random *rand.Rand, template Fault, rack int) (faults []Fault) {
 	site, rackSwitches := getSiteNodes(rack%siteCount), record.Links[rack]
-	oneSwitch, subset := makeSet(drawNode(random, rackSwitches)), NodeSet(random.Uint64())
-	action := drawValue(random, actionKill, actionKill, actionPause)
+	oneSwitch, subset, action := makeSet(drawNode(random, rackSwitches)), NodeSet(random.Uint64()), drawValue(random, actionKill, actionKill, actionPause)
 	disks := drawValue(random, []string{"kept"}, []string{"old"}, []string{"empty"}, []string{"kept", "old", "empty"})
 	stopNodes := func(nodes NodeSet) {
 		maxStagger := drawValue(random, 1, 1, max(1, (template.End-template.Start)/2))
