@@ -8,8 +8,12 @@ import (
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
-// KindRouting carries the subnets and the prefixes of a rack's ports on a link, in both directions: Rack, Body.
-const KindRouting Kind = 0x20
+const (
+	// KindRouting carries the subnets and the prefixes of a rack's ports on a link, in both directions: Rack, Body.
+	KindRouting Kind = 0x20
+	// KindSenderQuery carries a vrf.SenderQuery between two switches: Sender, Body.
+	KindSenderQuery Kind = 0x21
+)
 
 // The offsets in a frame without VLAN tags.
 const (

@@ -96,9 +96,7 @@ func (r *Router) holdFrame(now fabric.Instant, q *request, hop *nextHop) {
 		r.dropFrame(now, q.frame, node.DropUnknownAddress)
 		return
 	}
-	held := *q
-	held.frame = slices.Clone(q.frame)
-	current.frames = append(current.frames, held)
+	current.frames = append(current.frames, q.clone())
 	queue.addUsage(current.network, 0, 1)
 }
 
@@ -158,5 +156,5 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 	}
 }
 
-// CountHeld returns the number of frames that wait for a host.
-func (r *Router) CountHeld() int { return r.pending.usage[0].frameCount }
+// CountHeld returns the number of frames that wait for a host, or for the confirmation of their sender.
+func (r *Router) CountHeld() int { return r.pending.usage[0].frameCount + r.senders.frameCount }

@@ -3,10 +3,11 @@
 package irb
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
-	"bilvane.example/evpn/internal/core/timing"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/forwarding"
@@ -23,6 +24,7 @@ type Router struct {
 	flows   flowCache
 	pending pendingQueue
 	racks   rackExchange
+	senders senderChecks
 	// errorBuckets limits the ICMP errors of the networks that share an index.
 	errorBuckets []fabric.TokenBucket
 	// verified holds the recent destinations in this switch's racks.
@@ -63,6 +65,13 @@ type request struct {
 	arrivedAt fabric.Instant
 }
 
+// clone returns a copy of q that may be held.
+func (q *request) clone() request {
+	held := *q
+	held.frame = slices.Clone(q.frame)
+	return held
+}
+
 // findSubnet returns nil unless vni is routed, and no rack has shown that this switch's record of it is outdated.
 func (r *Router) findSubnet(vni fabric.VNI) *vrf.RoutedSubnet {
 	subnet := r.Networks.FindSubnet(vni)
@@ -84,23 +93,12 @@ func (r *Router) findNetwork(from origin) vrf.NetworkID {
 
 // RouteFrame handles p, a frame from the rack of l to the gateway's MAC.
 func (r *Router) RouteFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
-	if !r.IsOnline && r.HasTable && !r.precedesIsolation(now, p) {
-		r.dropFrame(now, p.Frame, node.DropNoRoute)
-		return
+	q := &request{origin: origin{vni: p.VNI, rack: l.Rack}, frame: p.Frame, arrivedAt: now}
+	if r.isCutOff() && !r.precedesIsolation(now, p) {
+		r.senders.routeIfConfirmed(now, r, q)
+	} else {
+		r.route(now, q)
 	}
-	r.route(now, &request{origin: origin{vni: p.VNI, rack: l.Rack}, frame: p.Frame, arrivedAt: now})
-}
-
-// precedesIsolation reports whether the sender of p was in its tenant segment while the switch still received the records of networks.
-// A later VM may belong to a later tenant of that VNI. The evidence is the sender's record, or the time of its attach, which its rack reports.
-func (r *Router) precedesIsolation(now fabric.Instant, p *packet.Packet) (isKnown bool) {
-	if age := p.LastSeen.LocationEpoch; age < packet.RestoredLocationEpoch && now.Add(timing.NetworkRecordDelay-age) <= r.ExchangedAt {
-		return true
-	}
-	if tenant := r.Tenants.Find(p.VNI); tenant != nil {
-		_, isKnown = tenant.Get(packet.GetSource(p.Frame))
-	}
-	return isKnown
 }
 
 // RouteVXLAN handles a frame that vtep has sent in the L3 VNI vni.
@@ -198,5 +196,6 @@ func (r *Router) Advance(now fabric.Instant) fabric.Instant {
 		return fabric.Never
 	}
 	r.pollRacks(now)
+	r.senders.advance(now, r)
 	return r.advancePending(now)
 }
