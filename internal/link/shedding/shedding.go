@@ -14,6 +14,11 @@ import (
 const (
 	// Frames are counted once they have waited for minCountedDelay, and may be dropped after maxDelay.
 	minCountedDelay, maxDelay = time.Millisecond, 8 * time.Millisecond
+	// maxSoleDelay replaces maxDelay while all late frames have one sender. A shorter queue would shorten
+	// nobody else's wait, and would run empty whenever the previous node waits for a core.
+	maxSoleDelay = 24 * time.Millisecond
+	// sharedLifetime is how long a second sender keeps the queue short, so that a sparse flow does.
+	sharedLifetime = 10 * time.Second
 	// minOverloadTime lets a node work off the backlog of a pause, or of a burst, without a loss.
 	minOverloadTime = 50 * time.Millisecond
 	// The counts halve every decayInterval. So a tenant segment with fewer than 12,800 frames a second stays below minTenantCount.
@@ -39,8 +44,11 @@ type usage struct {
 	// lateSince is when the delay exceeded minCountedDelay, and countedAt when it last did.
 	lateSince, countedAt, decayedAt fabric.Instant
 	maxTenantCount                  uint32
-	tenants                         [tenantBuckets]struct{ count, maxSenderCount uint32 }
-	senders                         [senderBuckets]uint32
+	// lastSender is the counter of the last frame, and sharedUntil follows the last frame that had another.
+	lastSender  *uint32
+	sharedUntil fabric.Instant
+	tenants     [tenantBuckets]struct{ count, maxSenderCount uint32 }
+	senders     [senderBuckets]uint32
 }
 
 func (counts *usage) decay(now fabric.Instant) {
@@ -54,6 +62,13 @@ func (counts *usage) decay(now fabric.Instant) {
 	for index := range counts.senders {
 		counts.senders[index] >>= shift
 	}
+}
+
+func (counts *usage) getDelayLimit(now fabric.Instant) time.Duration {
+	if now < counts.sharedUntil {
+		return maxDelay
+	}
+	return maxSoleDelay
 }
 
 // HandleDatagram implements node.Machine.
@@ -78,7 +93,7 @@ func (layer *Layer) admitDatagram(now fabric.Instant, delay time.Duration, paylo
 	}
 	counts := layer.usage
 	if now.Sub(counts.countedAt) > minOverloadTime {
-		counts.lateSince = now
+		counts.lateSince, counts.lastSender = now, nil
 	}
 	if counts.countedAt = now; now.Sub(counts.decayedAt) >= decayInterval {
 		counts.decay(now)
@@ -88,8 +103,12 @@ func (layer *Layer) admitDatagram(now fabric.Instant, delay time.Duration, paylo
 		senderKey = ^senderKey
 	}
 	tenant, sender := &counts.tenants[tenantHash%tenantBuckets], &counts.senders[packet.Mix(tenantHash^senderKey)%senderBuckets]
+	if counts.lastSender != sender && counts.lastSender != nil {
+		counts.sharedUntil = now.Add(sharedLifetime)
+	}
+	counts.lastSender = sender
 	isBusiest := tenant.count >= max(minTenantCount, counts.maxTenantCount/2) && *sender >= tenant.maxSenderCount/2
-	if isBusiest && delay >= maxDelay && now.Sub(counts.lateSince) >= minOverloadTime && !layer.isMonitored(payload) {
+	if isBusiest && delay >= counts.getDelayLimit(now) && now.Sub(counts.lateSince) >= minOverloadTime && !layer.isMonitored(payload) {
 		return false
 	}
 	tenant.count++

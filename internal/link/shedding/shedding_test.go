@@ -86,3 +86,12 @@ func TestBacklogOfPauseLosesNothing(t *testing.T) {
 		t.Errorf("%d of %d frames were forwarded", steady.forwardedCount, steady.sentCount)
 	}
 }
+
+func TestQueueIsShortOnlyWhileItIsShared(t *testing.T) {
+	if delay := simulateQueue(0, newSource(1, makeUDP(4), 2*time.Microsecond)); delay < maxSoleDelay || delay > maxSoleDelay+time.Millisecond {
+		t.Errorf("the delay of a sole flood is %v, expected %v", delay, maxSoleDelay)
+	}
+	if delay := simulateQueue(0, newSource(1, makeUDP(4), 2*time.Microsecond), newSource(2, makeUDP(4), 300*time.Millisecond)); delay > 2*maxDelay {
+		t.Errorf("the delay beside a sparse flow is %v, expected at most %v", delay, 2*maxDelay)
+	}
+}
