@@ -45,7 +45,7 @@ var protocolPackages = []string{
 	"replication/table", "replication/recovery", "replication/replica", "replication/durability", "replication/vrfsync",
 	"interop/rib", "interop/gateway",
 	"reflector", "edge", "rack",
-	"edge/device", "edge/links", "edge/paths", "edge/tenants", "edge/forwarding", "edge/feeds", "edge/learning", "edge/irb",
+	"edge/device", "edge/links", "edge/paths", "edge/tenants", "edge/flowcache", "edge/forwarding", "edge/feeds", "edge/learning", "edge/irb",
 }
 
 // deterministicPackages run unchanged in the simulator.

@@ -1,11 +1,9 @@
 package forwarding
 
 import (
-	"math/bits"
-	"time"
-
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/edge/flowcache"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/replication/table"
@@ -15,13 +13,8 @@ import (
 // It holds results of lookups, never a decision: the state of links, tunnels and path searches is read for
 // every frame. Each use compares an entry with the versions of its sources. Only leaving a tenant segment clears the cache.
 
-const (
-	// A switch starts with 1 KiB, and takes 1 MiB once it has made flowGrowthCount insertions within a second.
-	smallFlowCacheSize, largeFlowCacheSize = 16, 1 << 14
-	flowGrowthCount                        = 1 << 15
-	// flowSetSize is the associativity, and the number of one-byte tags in a uint64.
-	flowSetSize = 8
-)
+// A switch starts with 1 KiB, and takes 1 MiB once it has made 32,768 insertions within a second.
+var flowCacheSizes = flowcache.Sizes{Small: 16, Large: 1 << 14, GrowthCount: 1 << 15}
 
 // flowKey identifies a flow. The egress does not look up the source, and leaves it zero.
 type flowKey struct {
@@ -29,15 +22,9 @@ type flowKey struct {
 	vni                 fabric.VNI
 }
 
-// keyHash selects the set and the tag of a flowKey.
-type keyHash uint64
-
-func (key flowKey) computeHash() keyHash {
-	high, low := bits.Mul64(uint64(key.destination)^0xd6e8feb86659fd93, uint64(key.source)^uint64(key.vni)<<40^0x9e3779b97f4a7c15)
-	return keyHash((high ^ low) * 0x9e3779b97f4a7c15)
+func (key flowKey) computeHash() flowcache.Hash {
+	return flowcache.HashWords(uint64(key.destination), uint64(key.source)^uint64(key.vni)<<40)
 }
-
-func (hash keyHash) getTag() uint64 { return max(uint64(hash>>56), 1) }
 
 // packMACs returns the 96 bits of both MACs.
 func (key flowKey) packMACs() (high uint64, low uint32) {
@@ -70,80 +57,6 @@ type route struct {
 	flowHash, version uint32
 }
 
-// flowCache is set-associative, with random replacement. The number of sets is a power of two.
-type flowCache struct {
-	// tags has a byte of the hash of each flow of a set, or zero for a free slot. No other byte repeats within a set.
-	tags  []uint64
-	flows []flow
-	// insertionCount counts from windowStart. It is zero only while the cache is empty.
-	insertionCount int
-	windowStart    fabric.Instant
-}
-
-func newFlowCache() (c flowCache) {
-	c.allocate(smallFlowCacheSize)
-	return c
-}
-
-func (c *flowCache) allocate(size int) {
-	c.tags, c.flows = make([]uint64, size/flowSetSize), make([]flow, size)
-}
-
-// deleteAll costs nothing after the first of many tenant segments that the switch leaves together.
-func (c *flowCache) deleteAll() {
-	if c.insertionCount > 0 {
-		clear(c.tags)
-		clear(c.flows)
-		c.insertionCount = 0
-	}
-}
-
-func (c *flowCache) getSet(hash keyHash) int { return int(hash>>32) & (len(c.tags) - 1) }
-
-func (c *flowCache) getTags(hash keyHash) *uint64 { return &c.tags[c.getSet(hash)] }
-
-// findTag returns the index of the lowest byte of tags that is tag, or flowSetSize.
-func findTag(tags, tag uint64) int {
-	const ones = 0x0101010101010101
-	difference := tags ^ tag*ones
-	return bits.TrailingZeros64((difference-ones)&^difference&(ones<<7)) / 8
-}
-
-// findSlot returns the only slot that may hold the key of hash, or nil. It does not read the slot.
-func (c *flowCache) findSlot(hash keyHash) *flow {
-	set := c.getSet(hash)
-	if way := findTag(c.tags[set], hash.getTag()); way < flowSetSize {
-		return &c.flows[set*flowSetSize+way]
-	}
-	return nil
-}
-
-// claimSlot returns the slot for the key of hash, which the caller must fill.
-func (c *flowCache) claimSlot(now fabric.Instant, hash keyHash) *flow {
-	if now.Sub(c.windowStart) >= time.Second {
-		c.insertionCount, c.windowStart = 0, now
-	}
-	if c.insertionCount++; c.insertionCount == flowGrowthCount && len(c.flows) < largeFlowCacheSize {
-		c.allocate(largeFlowCacheSize)
-	}
-	index, tags := c.selectSlot(hash), c.getTags(hash)
-	shift := 8 * (index % flowSetSize)
-	*tags = *tags&^(0xff<<shift) | hash.getTag()<<shift
-	return &c.flows[index]
-}
-
-// selectSlot returns the index of the slot that has the tag of hash, or else of a free one, or else of a pseudo-random one.
-func (c *flowCache) selectSlot(hash keyHash) int {
-	tags := *c.getTags(hash)
-	way := findTag(tags, hash.getTag())
-	if way == flowSetSize {
-		if way = findTag(tags, 0); way == flowSetSize {
-			way = int(packet.Mix(tags^uint64(hash)) % flowSetSize)
-		}
-	}
-	return c.getSet(hash)*flowSetSize + way
-}
-
 func getIngressKey(p *packet.Packet) flowKey {
 	return flowKey{packet.GetDestination(p.Frame), packet.GetSource(p.Frame), p.VNI}
 }
@@ -151,7 +64,7 @@ func getIngressKey(p *packet.Packet) flowKey {
 // ForwardCached forwards p, a frame from the rack p.SourceRack, if its flow is cached. The table then has its source in that rack.
 func (f *Forwarder) ForwardCached(now fabric.Instant, p *packet.Packet) (isForwarded bool) {
 	key := getIngressKey(p)
-	cached := f.flows.findSlot(key.computeHash())
+	cached := f.flows.FindSlot(key.computeHash())
 	if !cached.isCurrent(key) || cached.sourceRack != p.SourceRack {
 		return false
 	}
@@ -179,7 +92,7 @@ func (f *Forwarder) addFlow(now fabric.Instant, tenant *tenants.Segment, key flo
 	if key.source != 0 {
 		sourceRack, _ = tenant.GetLocation(key.source)
 	}
-	added := f.flows.claimSlot(now, key.computeHash())
+	added := f.flows.ClaimSlot(now, key.computeHash())
 	added.highMACs, added.lowMACs = key.packMACs()
 	added.sourceRack, added.tenant, added.digest, added.sequence, added.route = sourceRack, &tenant.Segment, tenant.GetDigest(), sequence, route{rack: rack}
 	return added
@@ -199,7 +112,7 @@ func (f *Forwarder) getNextHop(r *route, p *packet.Packet) *paths.Remote {
 }
 
 // ClearFlows must follow the removal of a tenant segment, to which the cache may point.
-func (f *Forwarder) ClearFlows() { f.flows.deleteAll() }
+func (f *Forwarder) ClearFlows() { f.flows.DeleteAll() }
 
 // CountFlowInsertions returns the number of misses of the flow cache within the current second.
-func (f *Forwarder) CountFlowInsertions() int { return f.flows.insertionCount }
+func (f *Forwarder) CountFlowInsertions() int { return f.flows.CountInsertions() }

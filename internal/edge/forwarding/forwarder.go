@@ -6,6 +6,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/edge/flowcache"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
@@ -21,7 +22,7 @@ type Forwarder struct {
 	onThirdPartyFrame FrameHandler
 	onRoutedVXLAN     RoutedVXLANHandler
 
-	flows      flowCache
+	flows      flowcache.Cache[flow]
 	migrations migrationTable
 	held       holdQueue
 	flood      floodScratch
@@ -38,6 +39,6 @@ type FrameHandler func(now fabric.Instant, tenant *tenants.Segment, frame []byte
 func InitForwarder(f *Forwarder, d *device.Device, localLinks *links.Set, selector *paths.Selector, imported *tenants.Set, seed uint64, onThirdPartyFrame FrameHandler) {
 	*f = Forwarder{
 		Device: d, links: localLinks, paths: selector, tenants: imported, onThirdPartyFrame: onThirdPartyFrame,
-		flows: newFlowCache(), migrations: migrationTable{forwarder: f, copies: packet.NewCopyBuffer(seed)}, held: holdQueue{forwarder: f},
+		flows: flowcache.Make[flow](flowCacheSizes), migrations: migrationTable{forwarder: f, copies: packet.NewCopyBuffer(seed)}, held: holdQueue{forwarder: f},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/edge/flowcache"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -15,7 +16,7 @@ import (
 // frameLookup is the progress of one frame through prefetchFrames.
 type frameLookup struct {
 	key    flowKey
-	hash   keyHash
+	hash   flowcache.Hash
 	cached *flow
 	tenant *tenants.Segment
 	// sender is zero for a frame from a link.
@@ -64,11 +65,11 @@ func (f *Forwarder) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 			f.paths.PrefetchRemoteKey(sender)
 		}
 		lookup.key, lookup.hash = key, key.computeHash()
-		table.Prefetch(f.flows.getTags(lookup.hash))
+		table.Prefetch(f.flows.GetTags(lookup.hash))
 	}
 	for index := range lookups {
 		lookup := &lookups[index]
-		lookup.cached = f.flows.findSlot(lookup.hash)
+		lookup.cached = f.flows.FindSlot(lookup.hash)
 		table.PrefetchHead(lookup.cached)
 	}
 	for index := range lookups {
@@ -89,7 +90,7 @@ func (f *Forwarder) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 		if lookup := &lookups[index]; !lookup.cached.isCurrent(lookup.key) {
 			if lookup.tenant = f.tenants.Find(lookup.key.vni); lookup.tenant != nil {
 				table.PrefetchHead(lookup.tenant)
-				table.PrefetchHead(&f.flows.flows[f.flows.selectSlot(lookup.hash)])
+				table.PrefetchHead(f.flows.GetVictim(lookup.hash))
 				misses = append(misses, *lookup)
 			}
 		}

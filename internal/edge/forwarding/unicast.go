@@ -48,7 +48,7 @@ func (f *Forwarder) ResolveUnicast(now fabric.Instant, sender *paths.Remote, p *
 // updateDestination overrides the rack of p if this switch has a newer record.
 func (f *Forwarder) updateDestination(p *packet.Packet) {
 	key := flowKey{destination: packet.GetDestination(p.Frame), vni: p.VNI}
-	if cached := f.flows.findSlot(key.computeHash()); cached.isCurrent(key) && cached.sequence <= p.Sequence || !f.HasTable {
+	if cached := f.flows.FindSlot(key.computeHash()); cached.isCurrent(key) && cached.sequence <= p.Sequence || !f.HasTable {
 		return
 	}
 	if tenant := f.tenants.Find(p.VNI); tenant != nil {

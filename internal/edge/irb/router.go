@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/edge/flowcache"
 	"bilvane.example/evpn/internal/edge/forwarding"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
@@ -17,11 +18,11 @@ import (
 	"bilvane.example/evpn/internal/link/mtu"
 )
 
-// Router allocates nothing in a fabric without networks.
+// Router allocates almost nothing in a fabric without networks.
 type Router struct {
 	*device.Device
 	Components
-	flows   flowCache
+	flows   flowcache.Cache[flow]
 	pending pendingQueue
 	racks   rackExchange
 	senders senderChecks
@@ -47,7 +48,7 @@ type Components struct {
 
 // MakeRouter returns a router that reads device.Device.Networks.
 func MakeRouter(d *device.Device, components Components) Router {
-	return Router{Device: d, Components: components}
+	return Router{Device: d, Components: components, flows: flowcache.Make[flow](flowCacheSizes)}
 }
 
 // origin is where a frame for the gateway has come from: a rack, or else a third-party switch in an L3 VNI.

@@ -65,6 +65,12 @@ func (s *Segment) PrefetchDigest() {
 	prefetchRange(unsafe.Add(unsafe.Pointer(s), unsafe.Offsetof(s.digest)), unsafe.Sizeof(s.digest)+unsafe.Sizeof(s.vni))
 }
 
+// PrefetchRootDigest starts to load what GetRootDigest and VNI read of s itself.
+func (s *Segment) PrefetchRootDigest() {
+	s.PrefetchDigest()
+	prefetchRange(unsafe.Add(unsafe.Pointer(s), unsafe.Offsetof(s.Bindings)), unsafe.Sizeof(s.Bindings))
+}
+
 // PrefetchKey starts to load the slot that Get(key) reads first.
 func (x *Index[Key, Value]) PrefetchKey(key Key) {
 	if x.count > 0 {
