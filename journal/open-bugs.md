@@ -47,7 +47,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | known issue | tests | without a test, and why |
 |---|---|---|
 | Two sides give one VNI to different networks | | [each side accepts changes](routing-isolation.md#what-remains); only read |
-| A cut-off switch routes nothing for a VM that has arrived since | `cut-off-on-demand-switch-lacks-the-sender` | [two histories](routing-isolation.md#a-sender-without-a-record) |
+| A cut-off switch routes nothing for a VM that no switch in reach knows | `no-switch-confirms-the-sender` | [two histories](routing-isolation.md#a-sender-without-a-record) |
 | A subnet is added to a deleted network | | [a design limit](bugs/later-subnet-change-loses-to-earlier-one.md); only read |
 | The networks are lost with every copy | | no node has them. The simulator restores them, as an operator would |
 

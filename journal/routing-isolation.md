@@ -45,15 +45,17 @@ That proof does not cover a VM that was attached before the switch was cut off, 
 So the switch now also routes for a sender that arrived at least 1 s before its last exchange with a reflector. A removal that preceded that arrival had the same 1 s to reach the switch that a reassignment allows it.
 A delay of the frame only makes the arrival look later. It needed no message and no state.
 
-With `import: on_demand` the second history also fits a VM that *moves* in: the later tenant starts it elsewhere, and migrates it. `cut-off-on-demand-switch-lacks-the-sender` therefore still drops 7 packets.
+With `import: on_demand` the second history also fits a VM that *moves* in: the later tenant starts it elsewhere, and migrates it. I first took that for a rare remainder.
+It was 10 of 600 seeds of `--focus on_demand --routing`.
 
-| option | why not |
+| option | result |
 |---|---|
-| The rack reports since when it has had any VM in the VNI | sound, since two tenants never share a tenant segment. It needs a field in each frame for the gateway, and covers only racks that had such a VM. The replies still go to the old rack |
-| Ask the switches of the hosting racks for the record | a second lookup protocol, for an outage in which the replies are lost anyway |
-| `remove-subnet` fails while a switch is unreachable | among thousands of switches one always is |
+| The rack reports since when it has had any VM in the VNI | not built. It is sound, but covers only racks that had such a VM |
+| `remove-subnet` fails while a switch is unreachable | not built. It would delete the rule, but among thousands of switches one always is |
+| **Ask the switches of the tenant segment's racks whether they would route for the sender** | chosen: 1 of 300 fresh seeds remains. A switch of the VM's last rack has its record, and a switch with a reflector knows the VNI's present network |
 
-So for a move the proof holds for what a switch and its link carry today, not for every design.
+The answer is as safe as the answering switch's own routing, and is not passed on. It also serves a VM that is created behind the only cut-off switch.
+In what remains (`no-switch-confirms-the-sender`), the switches that know the VM are dead or behind a partition. The two histories then give the same input to every switch in reach.
 
 ## The lab's check
 

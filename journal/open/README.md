@@ -14,5 +14,5 @@
 | `siblings-restart-in-control-partition` | siblings that restart in a partition do not know each other, and relay no announcement |
 | `reconnection-at-long-round-trip`, `split-rack-announces-on-one-link`, `last-known-path-with-slow-reflectors`, `rack-prefers-slow-switch-without-path`, `failover-at-long-round-trip`, `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | [missed deadlines](../bugs/open-forwarding-deadlines.md), K49 to K60 |
 | `time-jumps-back-after-holdover` | [K3](../bugs/k03-fabric-time-jumps-back.md): no node has kept fabric time |
-| `cut-off-on-demand-switch-lacks-the-sender` | a cut-off switch [routes only for VMs that precede its isolation](../routing-isolation.md#a-sender-without-a-record) |
+| `no-switch-confirms-the-sender` | a cut-off switch [routes only for a sender that some switch in reach knows](../routing-isolation.md#a-sender-without-a-record) |
 | any other | [wrong answers of random seeds](../bugs/untraced-wrong-answers.md) |

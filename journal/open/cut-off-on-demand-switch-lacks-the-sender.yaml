@@ -1,4 +1,4 @@
-# With import: on_demand, a cut-off switch routes nothing for a VM that has moved in since, because it lacks the sender's record.
+# With import: on_demand, a cut-off switch lacks the record of a VM that has moved in since, and must route its packets.
 seed: 7700087
 topology:
     sites: 1
