@@ -137,6 +137,26 @@
   old: " && entry.hasMadeClaim(winner)"
   new: " && false"
   test: internal/rack TestRestoredVMRecognizesItsUnsavedNumber
+- name: saved-activation-is-no-reclaim
+  file: internal/rack/saving.go
+  old: "activated.getSavedRevision()"
+  new: "activated.revision"
+  test: internal/lab/sim TestLifecycleModelWithSavedSeeds/7305073
+- name: any-frame-dates-restored-port-ahead
+  file: internal/rack/activity.go
+  old: "entry.activity == activityPrepared && !isRARP"
+  new: "false"
+  test: internal/lab/sim TestLifecycleModelWithSavedSeeds/7305439
+- name: copy-takes-tunnel-of-its-original
+  file: internal/edge/forwarding/migration.go
+  old: " || retained.Rack == target"
+  new: " || false"
+  test: internal/edge TestCopyIsNotTunneledToTheRackOfItsOriginal
+- name: relayed-answer-outlasts-direct-one
+  file: internal/edge/paths/search.go
+  old: "min(search.relay.quality, answer.quality)"
+  new: "min(search.relay.quality)"
+  test: internal/edge TestRelayedAnswerEndsWithTheLinkThatItMayHaveReported
 - name: store-reads-staged-frame
   file: internal/agent/vmstore/format.go
   old: "len(second.payloads)+1:"
