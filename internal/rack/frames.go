@@ -111,7 +111,7 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 		// A late acknowledgement would steer the frames off the link.
 		output.Stamp = link.monitor.TakeStamp(now, len(frame))
 	}
-	if output.IsFromPort && packet.GetDestination(frame).IsMulticast() && len(rack.ports.byVNI[output.VNI]) > 1 {
+	if output.IsFromPort && packet.GetDestination(frame).IsMulticast() {
 		bridge.dateFrame(now, rack, link, &output)
 	}
 	if output.AwaitsReturn {
@@ -122,8 +122,9 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 	return link
 }
 
-// dateFrame precedes the sending of a multicast frame that other ports of rack get at once. One of their guests may migrate
-// before the switch reads it. The date displaces the stamp, so that gets a datagram of its own.
+// dateFrame precedes the sending of a port's multicast frame. Another guest of rack may get that and migrate before the
+// switch reads it, and a restarted switch has no fabric time.
+// The date displaces the stamp, so that gets a datagram of its own.
 func (bridge *bridge) dateFrame(now fabric.Instant, rack *rack, link *link, output *packet.Packet) {
 	if output.SendTime = packet.NewSendTime(rack.holdover.Read(now)); output.SendTime != 0 && output.Stamp != 0 {
 		bridge.host.sendPacket(link, &packet.Packet{Kind: packet.KindLinkProbe, Rack: rack.id, Stamp: output.Stamp, ProbeSize: len(output.Frame)})

@@ -36,6 +36,7 @@ A migrating guest already misses each broadcast of its downtime, so its protocol
 `test/blackbox` without idle cores had queues of up to 20 s, and counted duplicates again.
 
 - Most had waited for 9 to 10 s. The send time had a period of 17 s, so those seemed to be from the future. Its unit is now 1 ms instead of 0.26 ms, which is still below any downtime.
+- One (seed 9600) came 1.5 s after a restart of every switch and reflector, when an ingress has only a provisional clock, and dates nothing. I take that for the cause. A rack now dates each multicast of a port, not only one that its other ports get.
 - **Open:** some had waited for only 3 to 5 s. The rack's fabric time is a lower bound, and a sample that is over 1 s late replaces it, as after a jump back. Frames then seem younger by that delay.
   A restarted rack process also has no time of the arrival. Both were only read.
   Keeping the highest time instead was rejected: after a real jump back, a guest that has just migrated would lose its broadcasts, ARP requests included, for up to 34 s. So would it if undated frames were dropped.
