@@ -16,11 +16,36 @@ const maxScannedCount = 1 << 15
 type hostingIndex struct {
 	// addressCounts holds the number of live addresses of the table in each rack that has one.
 	addressCounts table.Index[fabric.RackID, int32]
+	// changes is not in addressCounts yet. A count costs two dependent cache misses, and a batch shares them.
+	changes []locationChange
 	// racks caches ListHostingRacks for partialVersion, or is nil.
 	racks          []*paths.Rack
 	partialVersion uint32
 	// scan is nil unless addressCounts is incomplete.
 	scan *fillScan
+}
+
+type locationChange struct{ previous, current fabric.RackID }
+
+// maxBufferedChanges bounds hostingIndex.changes. So does the number of hosting racks, so a small index stays small.
+const maxBufferedChanges = 1024
+
+func (index *hostingIndex) applyChanges() {
+	for batch := range slices.Chunk(index.changes, table.PrefetchBatchSize) {
+		for _, change := range batch {
+			index.addressCounts.PrefetchKey(change.current)
+			index.addressCounts.PrefetchKey(change.previous)
+		}
+		for _, change := range batch {
+			table.PrefetchHead(index.addressCounts.Get(change.current))
+			table.PrefetchHead(index.addressCounts.Get(change.previous))
+		}
+		for _, change := range batch {
+			index.addToCount(change.current, 1)
+			index.addToCount(change.previous, -1)
+		}
+	}
+	index.changes = index.changes[:0]
 }
 
 // addToCount invalidates racks only if rack gains its first address or loses its last.
@@ -47,8 +72,10 @@ func (tenant *Segment) buildHostingIndex() {
 // updateHostingIndex follows a change of the table.
 func (tenant *Segment) updateHostingIndex(previous, current fabric.RackID) {
 	if index := tenant.hosting; index != nil {
-		index.addToCount(current, 1)
-		index.addToCount(previous, -1)
+		index.changes = append(index.changes, locationChange{previous, current})
+		if len(index.changes) >= min(maxBufferedChanges, index.addressCounts.Count()) {
+			index.applyChanges()
+		}
 	} else if previous == fabric.NoRack {
 		tenant.indexLargeTable()
 	}
@@ -66,6 +93,7 @@ func (s *Set) ListHostingRacks(tenant *Segment) []*paths.Rack {
 		tenant.buildHostingIndex()
 	}
 	index := tenant.hosting
+	index.applyChanges()
 	if version := tenant.GetHostingVersion(); index.racks == nil || version != index.partialVersion {
 		ids := tenant.AppendHostingRacks(index.addressCounts.ListKeys())
 		if index.scan != nil {
