@@ -1,5 +1,7 @@
 package fabric
 
+import "slices"
+
 // FairQueue returns the values of each key in order, and the keys in rotation. The zero value is empty.
 type FairQueue[K comparable, V any] struct {
 	byKey map[K][]V
@@ -17,6 +19,15 @@ func (queue *FairQueue[K, V]) HasKey(key K) bool { return queue.count > 0 && len
 // capacity, and n busy keys leave 1/(n+1) of it to the others.
 func (queue *FairQueue[K, V]) HasRoom(key K, capacity int) bool {
 	return len(queue.byKey[key]) < capacity-queue.count
+}
+
+// SkipToKeyFunc passes over the turns of the keys for which isReady is false, and reports whether Pop would return a value of another.
+func (queue *FairQueue[K, V]) SkipToKeyFunc(isReady func(key K) bool) bool {
+	index := slices.IndexFunc(queue.turns, isReady)
+	if index > 0 {
+		queue.turns = append(queue.turns[index:], queue.turns[:index]...)
+	}
+	return index >= 0
 }
 
 // Push appends value to those of key.

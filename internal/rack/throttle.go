@@ -74,19 +74,22 @@ func (t *throttle) reviewRate(now fabric.Instant, admittedRate int, host node.Ho
 
 // takeTokens follows count admissions.
 func (t *throttle) takeTokens(now fabric.Instant, count int) {
-	t.nextAt = max(t.nextAt, now.Add(-throttleBurstTime)).Add(time.Duration(float64(count) * float64(time.Second) / t.rate))
+	if t.isActive() {
+		t.nextAt = max(t.nextAt, now.Add(-throttleBurstTime)).Add(time.Duration(float64(count) * float64(time.Second) / t.rate))
+	}
 }
 
-// admitInTurns gives the tokens of an active throttle to the racks in rotation. hostSlotCount is as for runWaitingTimers.
+// admitInTurns gives the tokens of an active throttle, and the slots of active shares, to the racks in rotation. hostSlotCount is as for runWaitingTimers.
 func (announcer *announcer) admitInTurns(now fabric.Instant, hostSlotCount int) int {
 	t, racks := &announcer.throttle, announcer.host.racks
 	t.reviewRate(now, announcer.admissionRate.GetRate(now), announcer.host.environment.Host)
-	for idleCount := 0; t.isActive() && idleCount < len(racks); t.turn++ {
+	announcer.shares.countSlots(now, racks, announcer.host.environment.Host)
+	for idleCount := 0; (t.isActive() || announcer.shares.isActive()) && idleCount < len(racks); t.turn++ {
 		t.turn %= len(racks)
 		switch rack := &racks[t.turn]; {
-		case rack.urgentCost >= rackStepBudget || !rack.window.canPop(hostSlotCount):
+		case rack.urgentCost >= rackStepBudget || !announcer.canAdmit(rack, hostSlotCount):
 			idleCount++
-		case now < t.nextAt:
+		case t.isActive() && now < t.nextAt:
 			t.limitedAt = now
 			return hostSlotCount
 		default:

@@ -63,15 +63,18 @@ func TestBurstOfOneTenantOrRackDelaysNoOther(t *testing.T) {
 	for name, test := range map[string]struct {
 		segmentCount, rackCount int
 		otherRack               fabric.RackID
+		runQueueDepth           int
 		minCount, maxCount      int
 	}{
-		// A tenant segment has its share, and seven times the burst, and half of the common one.
-		"one tenant segment in the same racks": {1, 10, 10, 7 * loggedBurstSize, 9 * loggedBurstSize},
-		"one rack":                             {50, 1, 11, 0, loggedBurstSize + 1},
+		// With spare capacity a tenant segment has its share, and seven times the burst, and half of the common one.
+		"one tenant segment on an idle host":   {1, 10, 10, 0, 7 * loggedBurstSize, 9 * loggedBurstSize},
+		"one tenant segment on a crowded host": {1, 10, 10, 12, 1, loggedBurstSize / 8},
+		"one rack":                             {50, 1, 11, 0, 0, loggedBurstSize + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newBurstFixture(t)
 			f.send(f.second, newJoin(1, otherVNI))
+			f.host.depth = test.runQueueDepth
 			for batchIndex := range burstBatchCount {
 				f.send(f.first, newBurstBatch(batchIndex, 1, test.segmentCount, test.rackCount))
 			}

@@ -24,6 +24,7 @@ var (
 // fixture is a serving reflector with both switches connected, which has skipped meshPeer. It is also the reflector's store.
 type fixture struct {
 	*peeringtest.Harness
+	host          variableHost
 	reflector     *Reflector
 	first, second *peeringtest.Peer
 	// pending is the commit in progress. It succeeds at the next step unless isDiskHeld is set.
@@ -50,6 +51,7 @@ func newFixtureWithMesh(mesh []config.Peer) *fixture {
 	settings.ApplyDefaults()
 	harness, environment := peeringtest.NewHarness()
 	f := &fixture{Harness: harness}
+	environment.Host = &f.host
 	f.reflector = New(settings, environment, f)
 	f.Machine, f.BeforeStep = f.reflector, func() {
 		if f.pending != nil && !f.isDiskHeld {
@@ -168,3 +170,9 @@ func listVNIs(count int) []fabric.VNI {
 	}
 	return vnis
 }
+
+// variableHost has a run queue of depth threads per core.
+type variableHost struct{ depth int }
+
+func (host *variableHost) GetRunQueueDepth(fabric.Instant) int { return host.depth }
+func (*variableHost) HasUnreadInput() bool                     { return false }

@@ -46,6 +46,8 @@ type ServerConfig struct {
 	Parameters *tuning.Parameters
 	// Observer may be nil.
 	Observer node.Observer
+	// Machine is the computer that the process runs on. It may be nil.
+	Machine node.Host
 }
 
 // ServerCounters counts events since the start of the process.

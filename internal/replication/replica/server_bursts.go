@@ -17,6 +17,8 @@ const (
 	// The tenant segments beyond their share have a burst of their own, tenantBurstFactor times as long as the common one. Its
 	// rate is no higher, because the cold start of a large tenant segment would slow down to that rate, and be streamed whole.
 	tenantBurstFactor = 7
+	// That burst uses only spare capacity. It is withheld for one burst time after a run queue of crowdedDepth threads per core.
+	crowdedDepth = 8
 	// A rack that has exceeded its reserve counts as quiet again after at most reserveDebtFactor burst times. In a cold start
 	// the racks of a process take turns, and a shorter debt would log the first records of each turn.
 	reserveDebtFactor = 5
@@ -38,6 +40,8 @@ type unloggedChanges struct {
 	startedAt, latestAt fabric.Instant
 	// routedAt is the latest unlogged change that was no copy, and overloadedAt the latest that no share has caused.
 	routedAt, overloadedAt fabric.Instant
+	// crowdedAt is when a tenant segment beyond its share last found a run queue of crowdedDepth.
+	crowdedAt fabric.Instant
 	// sampledCount is count at sampledAt. quietCount is the sample before it, at least getQuietTime earlier.
 	quietCount, sampledCount uint64
 	sampledAt                fabric.Instant
@@ -78,6 +82,8 @@ func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack 
 	isRackBurst := !isTenantBurst && !chargeBucket(now, &buckets.share, rackShareDivisor*interval, burstTime, maxDebt)
 	switch {
 	case s.isOverloaded(now):
+	case isTenantBurst && !s.hasSpareCapacity(now):
+		return false
 	case isTenantBurst && chargeBucket(now, &u.tenantBursts, time.Second/time.Duration(parameters.CreationRate), tenantBurstFactor*burstTime, maxDebt):
 		return true
 	case isTenantBurst, isRackBurst:
@@ -88,6 +94,16 @@ func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack 
 	}
 	u.overloadedAt = now
 	return chargeBucket(now, &buckets.reserve, time.Second/time.Duration(parameters.RackCreationRate), burstTime, reserveDebtFactor*burstTime)
+}
+
+// hasSpareCapacity reports whether the host can deliver more than the shares. A streamed record costs each of its switches several
+// times as much as a reconciled one, and on a crowded host that delays the changes of every tenant.
+func (s *Server) hasSpareCapacity(now fabric.Instant) bool {
+	u := &s.unlogged
+	if machine := s.config.Machine; machine != nil && machine.GetRunQueueDepth(now) >= crowdedDepth {
+		u.crowdedAt = now
+	}
+	return u.crowdedAt == 0 || now.Sub(u.crowdedAt) >= s.config.Parameters.CreationBurstTime
 }
 
 // recordUnlogged makes segment due for an Offer.
