@@ -127,3 +127,19 @@ func TestBriefLinkFailuresWithDeparturesAnnounceNoOtherVM(t *testing.T) {
 		t.Errorf("two moves during two link failures caused %d announcements, expected at most %d", count, limit)
 	}
 }
+
+// Nearly every move starts a join, which takes 150 ms. So a switch of this fabric is never without one.
+func TestRestartedSwitchServesWhileJoinsOverlap(t *testing.T) {
+	testtier.SkipIfShort(t)
+	t.Parallel()
+	const restartAt, maxResyncTime = time.Second, 4 * time.Second
+	s := startScenarioScript(t, fmt.Appendf(nil, `{seed: %d, topology: {sites: 2, reflectors_per_site: 2, switches: 8, racks: 16, links_per_rack: [2, 2],
+		segments: 8000, vms: 8000, site_rtt: 20ms}, load: {duration: 7s, moves_per_second: 800}}`, *scriptSeed))
+	s.startLoad()
+	s.addCondition(faults.Fault{Kind: faults.Impair, Impairment: faults.Impairment{Delay: 150 * time.Millisecond}}, s.layout.Reflectors...)
+	s.runFor(restartAt)
+	restarted := s.layout.Switches[0]
+	s.killNodes(restarted)
+	s.startNodes(restarted)
+	s.waitUntil(maxResyncTime, "the restarted switch serves", func() bool { return s.getSwitchStatus(restarted).IsServing })
+}

@@ -75,6 +75,8 @@ type Client struct {
 	// joiningCount counts the imports that are not complete.
 	joiningCount    int
 	hasBeenComplete bool
+	// joinSerial counts the calls of Join.
+	joinSerial uint64
 	// isLearning follows StartLearning.
 	isLearning bool
 	pending    pendingTable
@@ -101,6 +103,8 @@ type Import struct {
 	staging     *staging
 	// partial is nil unless the table holds, or will hold, only the resolved keys.
 	partial *partialTable
+	// joinSerial is that of the Client before this join.
+	joinSerial uint64
 	// stagedIndex is the position in Client.staged, while staging is set.
 	stagedIndex int32
 	isComplete  bool
@@ -114,7 +118,8 @@ func NewClient(config ClientConfig, host ClientHost) *Client {
 // Join initializes imported, which the host must hold from now on, as an empty import of vni. It reports
 // whether that is complete already: once a switch has every tenant segment, any other is new.
 func (c *Client) Join(imported *Import, vni fabric.VNI) (isComplete bool) {
-	*imported = Import{Table: Table{Segment: table.NewSegment(vni)}, isComplete: c.config.ImportsAll && c.hasBeenComplete}
+	*imported = Import{Table: Table{Segment: table.NewSegment(vni)}, joinSerial: c.joinSerial, isComplete: c.config.ImportsAll && c.hasBeenComplete}
+	c.joinSerial++
 	if !imported.isComplete {
 		c.joiningCount++
 		c.startStaging(imported)
@@ -156,15 +161,15 @@ func (c *Client) Leave(imported *Import) bool {
 }
 
 // IsComplete reports whether every import is complete, and no reachable node can have a later record than
-// the switch held before its start.
+// the switch held before its start. Until its first true result, only the imports that HasCaughtUp awaits count.
 func (c *Client) IsComplete() bool {
 	var synchronized feedMask
 	for _, f := range c.feeds {
-		if f.IsSynchronized() {
+		if c.hasBeenComplete && f.IsSynchronized() || !c.hasBeenComplete && f.HasCaughtUp() {
 			synchronized |= f.bit
 		}
 	}
-	isComplete := c.joiningCount == 0 && c.isCovered(synchronized)
+	isComplete := (c.joiningCount == 0 || !c.hasBeenComplete) && c.isCovered(synchronized)
 	if isComplete && !c.hasBeenComplete {
 		c.hasBeenComplete, c.isReviewDue = true, true
 		for _, f := range c.feeds {

@@ -60,6 +60,9 @@ type feedSession struct {
 	isRedundant bool
 	// acceptsPartialAnswers means that the reflector has been told so.
 	acceptsPartialAnswers bool
+	// catchUpEnd is Client.joinSerial at the first HasCaughtUp since the last change of readiness, if hasCatchUpEnd.
+	catchUpEnd    uint64
+	hasCatchUpEnd bool
 	// joinCount counts the answers to joins.
 	joinCount int
 	// unsent holds the imports that may have something that the reflector needs.
@@ -188,15 +191,7 @@ func (f *Feed) HasAskedForRoutes() bool { return f.hasVerifiedJoins || f.needsRo
 
 // IsSynchronized reports whether the reflector is complete, and every complete import has all of its records.
 func (f *Feed) IsSynchronized() bool {
-	if !f.readiness.IsComplete || len(f.pulls) > f.client.CountFills() {
-		return false
-	}
-	for vni, p := range f.pulls {
-		if imported := f.client.host.FindImport(vni); !p.isJoin() || imported == nil || !imported.IsPartial() || imported.subscribed&f.bit == 0 {
-			return false
-		}
-	}
-	return true
+	return f.readiness.IsComplete && len(f.pulls) <= f.client.CountFills() && !f.hasPullsBefore(f.client.joinSerial)
 }
 
 func (f *Feed) findSegment(vni fabric.VNI) *Table {
@@ -304,6 +299,7 @@ func (f *Feed) receiveReadiness(received *wire.Readiness) {
 	if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {
 		return
 	}
+	f.hasCatchUpEnd = false
 	f.repeatJoins()
 }
 

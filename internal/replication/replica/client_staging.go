@@ -248,7 +248,10 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 		}
 	}
 	c.limitImport(now, imported)
-	if c.releaseRepairs(); c.isBehind(imported) {
+	if c.joiningCount == 0 {
+		c.releaseRepairs()
+	}
+	if c.isBehind(imported) {
 		c.startStaging(imported)
 	}
 }

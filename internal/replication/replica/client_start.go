@@ -1,6 +1,10 @@
 package replica
 
-import "bilvane.example/evpn/api/fabric"
+import (
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+)
 
 // A starting switch joins about a thousand tenant segments. Those that a frame waits for go first, and the
 // comparisons with the other reflectors last.
@@ -56,11 +60,41 @@ func (c *Client) requestRepair(f *Feed, vni fabric.VNI) {
 	}
 }
 
-// releaseRepairs follows the end of a join.
+// releaseRepairs follows the end of the joins that a start waits for.
 func (c *Client) releaseRepairs() {
 	for _, f := range c.feeds {
-		for ; c.joiningCount == 0 && len(f.deferredRepairs) > 0; f.deferredRepairs = f.deferredRepairs[1:] {
+		for ; len(f.deferredRepairs) > 0; f.deferredRepairs = f.deferredRepairs[1:] {
 			f.addRequest(f.deferredRepairs[0], repairRequest)
 		}
 	}
+}
+
+// HasCaughtUp is IsSynchronized for the imports that the switch had at the first call after the reflector became complete.
+// At a high rate of moves the later joins overlap, so that no instant is without one (journal/restart-under-joins.md).
+func (f *Feed) HasCaughtUp() bool {
+	c := f.client
+	if !f.readiness.IsComplete {
+		return false
+	}
+	if !f.hasCatchUpEnd {
+		f.catchUpEnd, f.hasCatchUpEnd = c.joinSerial, true
+	}
+	if !c.hasBeenComplete {
+		if slices.ContainsFunc(c.staged, func(imported *Import) bool { return !imported.isComplete && imported.joinSerial < f.catchUpEnd }) {
+			return false
+		}
+		c.releaseRepairs()
+	}
+	return !f.hasPullsBefore(f.catchUpEnd)
+}
+
+// hasPullsBefore reports whether an import with a lower joinSerial than end has a pull that is no fill.
+func (f *Feed) hasPullsBefore(end uint64) bool {
+	for vni, p := range f.pulls {
+		imported := f.client.host.FindImport(vni)
+		if imported == nil || imported.joinSerial < end && (!p.isJoin() || !imported.IsPartial() || imported.subscribed&f.bit == 0) {
+			return true
+		}
+	}
+	return false
 }
