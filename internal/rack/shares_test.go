@@ -94,3 +94,16 @@ func TestShareGrowsWhileChangesReturnInTime(t *testing.T) {
 		t.Errorf("%d changes have returned after %d round trips, expected %d", len(f.returnedAt), stepCount, count)
 	}
 }
+
+func TestSaturatedProcessHasFewerSlots(t *testing.T) {
+	const rackCount, segmentCount = 8, 64
+	for runQueueDepth, maxCount := range map[int]int{0: rackCount * segmentCount * 4, 100: saturatedHostSlots} {
+		f := newQueuedFabric(t, rackCount, runQueueDepth)
+		for index := range rackCount * segmentCount {
+			f.addManagedVMs(f.host.racks[index%rackCount].id, fabric.VNI(1+index), 0, 4)
+		}
+		if f.runStep(20*time.Millisecond, 0); len(f.queue) > maxCount || len(f.queue) < maxCount*3/4 {
+			t.Errorf("with a run queue of %d, %d changes were announced without a return, expected just up to %d", runQueueDepth, len(f.queue), maxCount)
+		}
+	}
+}
