@@ -76,3 +76,18 @@ One run each, on 32-core guests that ran nothing else. None alternated with d932
 | One route per managed move, instead of one per link | 1 core | The rack cannot know whether its switches' reflectors are in one component |
 | Fewer commits at a high rate | 0.5 cores | Later acceptances turn as many repeats into wake-ups |
 | A pause of 21 ms at a low rate | none; a move p99 of about 65 ms instead of 85 | It costs 2 cores at 400 moves/s, and liveness has not become cheaper |
+
+## A second profile
+
+`perf record -g -e cpu-clock` of the reference fabric, offered 6,000 moves/s while other work took 11 of the 32 cores. The switches had 12.0 cores, the reflectors 5.2 and the rack processes 2.1.
+
+| part | cores | result |
+|---|---|---|
+| The hosting racks of tables above 32,768 addresses: two counts behind pointers, per move and switch | 1.0 of the merges' 4.3 | The changes are buffered, and applied 1,024 at a time with prefetching, or before a broadcast |
+| Prefetching for the merges | 1.1 | A second stage that predicts the entry from the one at the estimate halves the entries' cache lines. `BenchmarkColdMoves/batch=640` gave 595 and 603 ns against 601 and 641. Not kept |
+| Pending changes and their repeats | 0.8 | unchanged |
+| Datagrams of the switches, mostly BFD: sending, receiving and parking | 3.8 | see the liveness entries |
+| A reflector's scan of its log for each switch | 0.5 | |
+| The store's skip list, one insertion per tenant segment and commit | 0.4 | unchanged |
+
+Nothing else exceeded 0.3 cores. Under overload a falsely suspected reflector makes all others ask for copies, and the switches then spend 0.4 cores on finding their own pending changes.

@@ -38,9 +38,9 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A split rack, and relays | `split-rack-announces-on-one-link`, `siblings-restart-in-control-partition`, `rack-prefers-slow-switch-without-path`, `forwarding/path-through-two-relays-is-not-used` | a relay without racks: a design limit |
 | Delay with loss, and short stays | `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | |
 | Restarts of a distant reflector | `recovery/start-lag-accumulates-and-delays-moves` | |
-| Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate` | |
+| Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `burst-on-crowded-host-is-deferred` | |
 | Wide faults, a join after a site's heal, and high move rates | | needs the full-size fabric |
-| A saturated host, and `import: all` | | needs the full-size fabric, or a whole machine |
+| A saturated host, and `import: all` | `withdrawal-waits-for-run-queue` | the rest needs the full-size fabric, or a whole machine: the simulator models no CPU time per record |
 
 ## Routing
 

@@ -56,3 +56,24 @@ The log is also sized by time: a minute, in chunks, so that growing copies nothi
   Reflectors now get at most 65,536 changes as before, and switches 262,144 at a limited rate. A replay in bounded steps was not built: markers and answers rely on one flush sending every logged change.
 
 The cold start of `large-segment-joins.yaml` then took 28 s on 4 cores, beside three other labs, against 15 to 19 s at d932909 in other runs. `log-overflow.yaml` had no violation, and recovered in 0.4 and 0.8 s.
+
+## A streamed burst saturates one machine
+
+`tenant-burst.yaml` creates 60,000 VMs in a tenant segment that all 1,500 switches import: 90 million merges into growing tables. Other tenants' moves then had a p99 of 11 s, and 4.1 million entries were missing 14 s after the burst. Two budgets had no share.
+
+- **The racks' slots.** The burst gives each rack 20 changes, so it fills no window, and 24 processes admitted 24,000 changes at once. They queued ahead of every move in each node. The throttle starts only after late returns, and its turns are by rack.
+- **The host's cores.** The reflector's bucket counted records, whatever they cost. Here one costs about 4 ms over all switches, of which the garbage of growing buckets is a quarter.
+
+| option | verdict |
+|---|---|
+| A rate per tenant segment in the rack process | A fixed one throttles an idle fabric. One that follows the run queue stays at its minimum beside other work, and one that follows the returns reacts after 10,000 admissions |
+| **A share of the process's slots, on a saturated host** | Chosen. It is self-clocking, so the burst's queue is bounded from the first sample of the run queue. Counting the slots anew every 50 ms replaces bookkeeping at each of the ways in which a slot ends |
+| The share alone, with streaming | One run with 6 cores stolen: the burst was streamed at 3,500 a second, took 17 s, and left 5.1 million mismatches. No admission makes 90 million merges fit |
+| **Stream beyond the share only with spare capacity** | Chosen as well. At 8 runnable threads per core the reflector offers the tenant segment instead. A fabric whose nodes have their own cores streams as before |
+| Defer every burst again | `creation-burst.yaml` would then be late on a half idle machine |
+
+The threshold is twice that of saturation, because the 200 switches of `creation-burst.yaml` wake together, and briefly make a queue of 6 on 32 cores. The cost is a cliff: one sample defers 3 s of a burst, and those creations appear only after its end.
+With compilers on half of the cores, that happened to `creation-burst.yaml` after 0.12 s.
+
+**`creation-burst.yaml` was limited by the slots, not by the cores.** Its 3 s copy had 12,607 late changes on 14 of 32 cores. A slot lasts for one pause of the feed, 168 ms, so four processes with 1,024 slots carried 24,000 of its 40,000 changes a second.
+A process now has 4,096 while its host is not saturated. `evacuation-collapse.yaml` on 3 cores of a busy machine, one run each, recovered in 8.6 s before these changes, and in 6.7 s with them.
