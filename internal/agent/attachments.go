@@ -190,10 +190,14 @@ func (agent *Agent) forgetAttachment(name api.VMName) {
 // watchDevice runs on the loop, or before it.
 func (agent *Agent) watchDevice(attached *attachment, device Device) {
 	attached.watched = device
+	admitted := new(rack.AdmittedFlow)
 	if err := device.Watch(driver.DeviceReader{
-		VNI:         attached.origin.VNI,
-		HandleFrame: func(now, sentAfter fabric.Instant, frame []byte) { agent.handleFrame(now, sentAfter, attached, frame) },
-		HandleError: func(err error) { agent.failVM(attached, err.Error()) },
+		VNI: attached.origin.VNI,
+		HandleFrame: func(now, sentAfter fabric.Instant, frame []byte) {
+			*admitted = agent.handleFrame(now, sentAfter, attached, frame)
+		},
+		ForwardSegment: admitted.ForwardSegment,
+		HandleError:    func(err error) { agent.failVM(attached, err.Error()) },
 	}); err != nil {
 		agent.failVM(attached, err.Error())
 	}
@@ -211,18 +215,18 @@ func (agent *Agent) unwatchDevice(attached *attachment) {
 
 // handleFrame runs on the loop. An activation by RARP is saved before it takes effect, because the guest sends no
 // further RARP after a restart. The loop does not wait for the store, so the port's frames do.
-func (agent *Agent) handleFrame(now, sentAfter fabric.Instant, attached *attachment, frame []byte) {
+func (agent *Agent) handleFrame(now, sentAfter fabric.Instant, attached *attachment, frame []byte) rack.AdmittedFlow {
 	name := attached.origin.GetName()
 	if attached.heldFrames == nil {
 		if attached.origin.State != api.VMInactive || !agent.host.IsActivatingFrame(name.Rack, name.GetKey(), frame) {
-			agent.host.HandlePortFrame(now, sentAfter, name.Rack, name.GetKey(), frame)
-			return
+			return agent.host.HandlePortFrame(now, sentAfter, name.Rack, name.GetKey(), frame)
 		}
 		go agent.activateByFrame(attached)
 	}
 	if len(attached.heldFrames) < maxHeldFrames {
 		attached.heldFrames = append(attached.heldFrames, heldFrame{sentAfter, slices.Clone(frame)})
 	}
+	return rack.AdmittedFlow{}
 }
 
 // activateByFrame releases the held frames also if the save fails or stalls, because the guest has left its source.

@@ -90,49 +90,55 @@ func (rack *rack) removePort(key fabric.Key) {
 
 // HandlePortFrame switches a frame that the port of the VM with key has sent, no earlier than sentAfter.
 // Switches never return a frame to its source rack, so the rack itself serves the destinations inside it.
-func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackID, key fabric.Key, frame []byte) {
+func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackID, key fabric.Key, frame []byte) (admitted AdmittedFlow) {
 	rack := host.racksByID[id]
 	if rack == nil {
-		return
+		return admitted
 	}
 	port := rack.ports.byKey[key]
 	if port == nil {
 		host.counters.PortSource++
-		return
+		return admitted
 	}
-	if port.policy.EgressRate == 0 && len(port.egress.frames) == 0 || host.bridge.shaper.admitFrame(now, sentAfter, host, rack, port, frame) {
+	if port.policy.EgressRate == 0 && len(port.egress.frames) == 0 {
+		return host.bridge.switchPortFrame(now, sentAfter, rack, port, frame)
+	}
+	if host.bridge.shaper.admitFrame(now, sentAfter, host, rack, port, frame) {
 		host.bridge.switchPortFrame(now, sentAfter, rack, port, frame)
 	}
+	return admitted
 }
 
 // switchPortFrame is HandlePortFrame for a frame that is within the egress rate.
-func (bridge *bridge) switchPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) {
+func (bridge *bridge) switchPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) (admitted AdmittedFlow) {
 	host := bridge.host
 	if reason := rack.checkPortFrame(port, frame); reason != portpolicy.Permitted {
 		host.counters.countPortDrop(port, reason)
 		port.traffic.recordDrop(frame, reason)
-		return
+		return admitted
 	}
 	port.traffic.recordSent(now, frame)
 	if !rack.admitLenderFrame(port, frame) {
 		host.counters.PortInactive++
-		return
+		return admitted
 	}
 	sourcePort := rack.claimPortMAC(now, port, packet.GetSource(frame))
 	source := host.lifecycle.admitPortFrame(now, sentAfter, rack, sourcePort, frame)
 	if source == nil {
-		return
+		return admitted
 	}
 	if host.prober.recordDeclaredAnswer(now, rack, sourcePort, source, frame); host.prober.answerProbes(now, rack, sourcePort, source, frame) {
-		return
+		return admitted
 	}
 	if host.bridge.isOversize(frame) {
 		host.bridge.rejectOversize(now, port, frame)
-		return
+		return admitted
 	}
-	if !host.Router.answerRequest(now, rack, port, frame) {
-		bridge.forwardPortFrame(now, rack, port, source, frame)
+	if host.Router.answerRequest(now, rack, port, frame) {
+		return admitted
 	}
+	bridge.forwardPortFrame(now, rack, port, source, frame)
+	return AdmittedFlow{bridge, rack, port, source}
 }
 
 // forwardPortFrame passes an admitted frame of source, a VM of port, to a link and to its destinations in rack.

@@ -23,6 +23,8 @@ type DeviceReader struct {
 	// HandleFrame gets a frame that is valid only during the call. It reached the device after sentAfter,
 	// which is long ago if the process has been paused.
 	HandleFrame func(now, sentAfter fabric.Instant, frame []byte)
+	// ForwardSegment, unless it is nil, is offered each further segment of an offloaded frame first. It reports whether it has taken it.
+	ForwardSegment func(now fabric.Instant, frame []byte) bool
 	// HandleError reports a failed read, after which the device is no longer watched.
 	HandleError func(err error)
 
@@ -93,8 +95,13 @@ func (driver *Driver) readDevice(descriptor int) {
 			}
 			return
 		}
-		now := Now()
-		count := packet.SplitOffloaded(buffer[:size], func(frame []byte) { reader.HandleFrame(now, sentAfter, frame) })
+		now, isFurtherSegment := Now(), false
+		count := packet.SplitOffloaded(buffer[:size], func(frame []byte) {
+			if !isFurtherSegment || !reader.ForwardSegment(now, frame) {
+				reader.HandleFrame(now, sentAfter, frame)
+			}
+			isFurtherSegment = reader.ForwardSegment != nil
+		})
 		if frameCount += count; count == 0 {
 			driver.counters.receiveErrors.Add(1)
 		}
