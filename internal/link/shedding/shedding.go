@@ -16,7 +16,7 @@ const (
 	minCountedDelay, maxDelay = time.Millisecond, 8 * time.Millisecond
 	// maxSoleDelay replaces maxDelay while all late frames have one sender. A shorter queue would shorten
 	// nobody else's wait, and would run empty whenever the previous node waits for a core.
-	maxSoleDelay = 24 * time.Millisecond
+	maxSoleDelay = 16 * time.Millisecond
 	// sharedLifetime is how long a second sender keeps the queue short, so that a sparse flow does.
 	sharedLifetime = 10 * time.Second
 	// minOverloadTime lets a node work off the backlog of a pause, or of a burst, without a loss.
