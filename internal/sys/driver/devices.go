@@ -37,9 +37,7 @@ type deviceTable struct {
 	readers map[int]*DeviceReader
 	// backlogCounts has the number of readers with a backlogSince.
 	backlogCounts map[fabric.VNI]int
-	// output holds the frames that wait for outputDescriptor.
-	output           packet.Coalescer
-	outputDescriptor int
+	output        deviceOutput
 }
 
 func (table *deviceTable) setBacklog(reader *DeviceReader, since fabric.Instant) {
@@ -108,31 +106,4 @@ func (driver *Driver) readDevice(descriptor int) {
 	}
 	driver.loop.hasPendingWork = true
 	table.setBacklog(reader, sentAfter)
-}
-
-// WriteDevice passes frame to the device of descriptor, from the loop. A TCP segment waits for the following ones, at
-// most until the end of the next task or Advance, and its failure is then counted as a send error.
-func (driver *Driver) WriteDevice(descriptor int, frame []byte) error {
-	table := &driver.devices
-	if table.outputDescriptor != descriptor || !table.output.AddFrame(frame) {
-		driver.flushDeviceOutput()
-		table.outputDescriptor = descriptor
-		table.output.AddFrame(frame)
-	}
-	if table.output.IsOpen() {
-		return nil
-	}
-	if _, errno := transferFrame(unix.SYS_WRITE, descriptor, table.output.TakeFrame()); errno != 0 {
-		return errno
-	}
-	return nil
-}
-
-func (driver *Driver) flushDeviceOutput() {
-	table := &driver.devices
-	if count := table.output.Count(); count > 0 {
-		if _, errno := transferFrame(unix.SYS_WRITE, table.outputDescriptor, table.output.TakeFrame()); errno != 0 {
-			driver.counters.sendErrors.Add(uint64(count))
-		}
-	}
 }
