@@ -34,8 +34,8 @@ func Open(location Location, expected Identity) (*Device, error) {
 	return openDevice(location, expected, (*Device).setUp)
 }
 
-// Reopen is Open for a device that an earlier process of this rack had in use. It leaves the redirection of an
-// interface as that process had it, and Verify follows as before (journal/rack-handover.md).
+// Reopen is Open for a device that an earlier process of this rack had in use. It leaves the device
+// as that process had it, and Verify follows as before (journal/rack-handover.md).
 func Reopen(location Location, expected Identity) (*Device, error) {
 	return openDevice(location, expected, func(device *Device) error {
 		if device.resume() {
