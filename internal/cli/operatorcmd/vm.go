@@ -240,7 +240,7 @@ func newVMListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "list", Short: "List the VMs of a rack process, with their states", Example: "  evpn vm list --admin rack.sock --vni 100", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.client == nil {
+			if options.nodes != nil {
 				return options.listFabricVMs(command)
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)

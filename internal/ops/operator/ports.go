@@ -30,7 +30,7 @@ type PortAnswers struct {
 	IsPartial bool
 }
 
-// SearchPorts asks every rack process. Of more than MaxSearchedProcesses it asks only those in which the reflectors
+// SearchPorts asks the process of Filter.Rack, or else every one. Of more than MaxSearchedProcesses it asks only those in which the reflectors
 // have, or recently had, the VNI or the MAC of the filter, and the destinations of their prepared migrations.
 func (f *Fabric) SearchPorts(ctx context.Context, search PortSearch) (result PortAnswers, _ error) {
 	askHosts := func(hosts []*Node) {
@@ -38,6 +38,11 @@ func (f *Fabric) SearchPorts(ctx context.Context, search PortSearch) (result Por
 			return host.ListPorts(ctx, search.Filter)
 		})
 		result.Hosts, result.Answers = append(result.Hosts, hosts...), append(result.Answers, answers...)
+	}
+	if search.Filter.Rack != fabric.NoRack {
+		hosts, err := f.FindRackProcesses(search.Filter.Rack)
+		askHosts(hosts)
+		return result, err
 	}
 	result.IsPartial = !search.ShouldAskAll && f.Inventory.CountRackProcesses() > MaxSearchedProcesses && (search.Filter.VNI != 0 || search.Filter.MAC != 0)
 	if !result.IsPartial {
