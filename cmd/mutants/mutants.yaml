@@ -157,6 +157,11 @@
   old: "min(search.relay.quality, answer.quality)"
   new: "min(search.relay.quality)"
   test: internal/edge TestRelayedAnswerEndsWithTheLinkThatItMayHaveReported
+- name: recovering-reflector-removes-hosting-rack
+  file: internal/replication/replica/client_partial.go
+  old: "applyList(f.bit, message, f.readiness.IsComplete)"
+  new: "applyList(f.bit, message, true)"
+  test: internal/lab/sim TestRecoveringReflectorRemovesNoHostingRack
 - name: store-reads-staged-frame
   file: internal/agent/vmstore/format.go
   old: "len(second.payloads)+1:"

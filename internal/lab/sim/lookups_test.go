@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/rack"
 )
 
 func TestPartialTablesGiveNoWrongAnswer(t *testing.T) {
@@ -193,5 +195,55 @@ func TestUnresolvedIPIsNotTaken(t *testing.T) {
 		if record, _ := s.getRecord(s.layout.Reflectors[0], vm); record.Location() != rackB || record.IP == owner.IP {
 			t.Errorf("guest %d has the record %+v, expected rack %d without %v", index, record, rackB, owner.IP)
 		}
+	}
+}
+
+// The reflectors lose their disks, and cannot reach the switches of two racks. One of those loses its last VM meanwhile.
+func TestRecoveringReflectorRemovesNoHostingRack(t *testing.T) {
+	t.Parallel()
+	s, _ := startLargeSegment(t, config.ImportOnDemand)
+	sender, deleted := newVM(largeVNI, 100, true), newVM(largeVNI, 101, true)
+	s.createVM(sender, rackB)
+	s.createVM(deleted, rackC)
+	s.runFor(3 * moveDeadline)
+	frame, counts := packet.AppendUDP(nil, &packet.UDP{SourceMAC: sender.MAC, DestinationMAC: fabric.BroadcastMAC}), map[fabric.RackID]int{}
+	for _, id := range []fabric.RackID{rackA, rackC} {
+		s.wakeRackHost(id).SetReceiver(func(_ fabric.Instant, delivery rack.Delivery) {
+			if bytes.Equal(delivery.Frame, frame) {
+				counts[delivery.Rack]++
+			}
+		})
+	}
+	sendBroadcasts := func(count int) {
+		for clear(counts); count > 0; count-- {
+			_, err := s.wakeRackHost(rackB).SendFrame(s.now, rackB, largeVNI, frame)
+			s.requireNoError(err)
+			s.runFor(100 * time.Millisecond)
+		}
+	}
+	heal := s.partitionControl(s.layout.Switches[0], s.layout.Switches[2])
+	// After an unanswered lookup, a switch asks the next session at once.
+	for _, target := range s.layout.Reflectors {
+		s.stopReading(target)
+	}
+	for index := range 8 {
+		_, err := s.wakeRackHost(rackB).SendFrame(s.now, rackB, largeVNI, packet.AppendUDP(nil, &packet.UDP{SourceMAC: sender.MAC, DestinationMAC: newVM(largeVNI, 200+index, true).MAC}))
+		s.requireNoError(err)
+	}
+	s.runFor(10 * time.Millisecond)
+	s.killNodes(s.layout.Reflectors...)
+	for _, target := range s.layout.Reflectors {
+		s.members[target.ID].disk = disk{}
+	}
+	s.runFor(moveDeadline)
+	s.startNodes(s.layout.Reflectors...)
+	if sendBroadcasts(20); counts[rackA] != 20 {
+		t.Errorf("rack %d got %d broadcasts during the recovery, expected 20", rackA, counts[rackA])
+	}
+	s.deleteVM(deleted, rackC)
+	heal()
+	s.runFor(restartDeadline)
+	if sendBroadcasts(1); counts[rackA] != 1 || counts[rackC] != 0 {
+		t.Errorf("after the recovery the racks got %v broadcasts, expected 1 in rack %d only", counts, rackA)
 	}
 }

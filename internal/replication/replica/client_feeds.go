@@ -296,6 +296,9 @@ func (f *Feed) receiveReadiness(received *wire.Readiness) {
 	if received.CopyEpoch != previous.CopyEpoch && received.CopyEpoch != 0 {
 		f.restartCopies()
 	}
+	if received.IsComplete && !previous.IsComplete {
+		f.renewHostingRacks()
+	}
 	if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {
 		return
 	}

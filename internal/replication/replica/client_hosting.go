@@ -15,6 +15,8 @@ type hostingRacks struct {
 	racks []hostingRack
 	// version rises with each change of the set.
 	version uint32
+	// outdated has the feeds that may list too many racks, because their reflector was incomplete at its last list.
+	outdated feedMask
 }
 
 type hostingRack struct {
@@ -33,6 +35,33 @@ func (h *hostingRacks) add(bit feedMask, rack fabric.RackID) {
 		h.version++
 	}
 	h.racks[index].feeds |= bit
+}
+
+// applyList takes the message of the feed of bit. Without isComplete that removes no rack, whose addresses the reflector may still lack.
+func (h *hostingRacks) applyList(bit feedMask, message *wire.HostingRacks, isComplete bool) {
+	switch {
+	case isComplete && message.IsVacated:
+		h.remove(bit, message.Racks)
+	case isComplete:
+		h.replace(bit, message)
+		h.outdated &^= bit
+	case message.IsVacated:
+		h.outdated |= bit
+	default:
+		for _, rack := range message.Racks {
+			h.add(bit, rack)
+		}
+		h.outdated |= bit
+	}
+}
+
+// renewHostingRacks follows the completion of the reflector.
+func (f *Feed) renewHostingRacks() {
+	for _, imported := range f.client.lookups.imports {
+		if imported.isComplete && imported.partial.hosting.outdated&f.bit != 0 {
+			f.repeatPull(imported.VNI())
+		}
+	}
 }
 
 func (h *hostingRacks) remove(bit feedMask, racks []fabric.RackID) {

@@ -152,12 +152,8 @@ func (f *Feed) receiveHostingRacks(now fabric.Instant, message *wire.HostingRack
 	if imported.partial == nil {
 		c.makePartial(now, imported)
 	}
-	if message.IsVacated {
-		imported.partial.hosting.remove(f.bit, message.Racks)
-		return
-	}
-	imported.partial.hosting.replace(f.bit, message)
-	if imported.isComplete && f.pulls[message.VNI].scope != selectedScope {
+	imported.partial.hosting.applyList(f.bit, message, f.readiness.IsComplete)
+	if !message.IsVacated && imported.isComplete && f.pulls[message.VNI].scope != selectedScope {
 		// The answer lacks the keys that were resolved after the request.
 		f.repeatPull(message.VNI)
 	}
