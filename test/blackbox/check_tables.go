@@ -204,7 +204,7 @@ func (check *tableChecker) listRequiredImports(sample *Sample) (imports [staticV
 		if vm := &check.VMs[index]; !imports[vm.VNI] {
 			location := vm.Locations[vm.findLocation(sample.End)]
 			imports[vm.VNI] = importsAll(sample.Node) || racks.contains(location.Rack) && (vm.Role == roleGuest ||
-				vm.Role == roleMobile && location.Attached < sample.Start-moveDeadline && check.findMoveExemption(state, sample.Node, vm, location.Rack) == "")
+				vm.Role == roleMobile && !check.isDeadlineWaived(sample.Start) && location.Attached < sample.Start-moveDeadline && check.findMoveExemption(state, sample.Node, vm, location.Rack) == "")
 		}
 	}
 	for vni := range imports {
