@@ -126,10 +126,13 @@ func (run *harness) migrateGuest(index int, random *rand.Rand) {
 		if run.callRack(source, "vm/list", vm.makeRequest(source, object{}), &rows); vm.IsManaged {
 			sequence = rows[0].Sequence + 2 // as "evpn vm prepare" does
 		}
-		run.callRack(target, "vm/attach", vm.makeRequest(target, object{
+		request := object{
 			"ip": makeIP(vm.Number), "managed": vm.IsManaged, "inactive": true, "sequence": fmt.Sprint(sequence), "tap": next.getName(), "netns": run.guests.namespacePath,
-			"ips": rows[0].IPs,
-		}), &object{})
+		}
+		if len(rows[0].IPs) > 0 {
+			request["ips"] = rows[0].IPs
+		}
+		run.callRack(target, "vm/attach", vm.makeRequest(target, request), &object{})
 		// A restarted source has no prepared migration, and refuses the pause.
 		for err := errRefused; err != nil; _, err = run.tryRack(source, "vm/pause", vm.makeRequest(source, object{}), &object{}) {
 			run.callRack(source, "vm/prepare", vm.makeRequest(source, object{"to_rack": target}), &object{})
