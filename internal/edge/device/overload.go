@@ -38,6 +38,11 @@ func (d *Device) SampleOverload(now fabric.Instant) {
 	}
 }
 
+// IsHostOverloaded reports whether the run queue was long at the last sample.
+func (d *Device) IsHostOverloaded() bool {
+	return d.hostOverload.overloadedAt != 0 && d.hostOverload.overloadedAt == d.hostOverload.sampledAt
+}
+
 // GetPeerGracePeriod adds to grace period the time that peer is asked to wait.
 func (d *Device) GetPeerGracePeriod(now fabric.Instant, gracePeriod bfd.GracePeriod, peer fabric.Endpoint) bfd.GracePeriod {
 	switch o := &d.hostOverload; {

@@ -31,6 +31,8 @@ type delayMonitor struct {
 	// slack lengthens both limits while the host is overloaded.
 	slack time.Duration
 	best  delayClass
+	// preciseAt is the request of the last round trip within maxTokenDelay, or zero.
+	preciseAt fabric.Instant
 	// isLate means that no round trip has been fast for slowIntervals.
 	isLate bool
 }
@@ -45,6 +47,7 @@ func (s *Set) measureDelay(now fabric.Instant, l *Link, gracePeriod bfd.GracePer
 		return
 	}
 	if monitor.best == delayFast {
+		s.refreshToken(now, l)
 		return
 	}
 	monitor.firstRequestedAt, monitor.slack = cmp.Or(monitor.firstRequestedAt, now), bfd.DetectMultiplier*gracePeriod.Slack
@@ -59,6 +62,9 @@ func (s *Set) measureDelay(now fabric.Instant, l *Link, gracePeriod bfd.GracePer
 func (monitor *delayMonitor) receiveReply(now, requestedAt fabric.Instant, interval time.Duration) {
 	if monitor.firstRequestedAt == 0 || requestedAt < monitor.firstRequestedAt || requestedAt > now {
 		return
+	}
+	if now.Sub(requestedAt) <= maxTokenDelay {
+		monitor.preciseAt = requestedAt
 	}
 	switch roundTrip := now.Sub(requestedAt) - monitor.slack; {
 	case roundTrip <= standbyIntervals*interval:

@@ -1,11 +1,16 @@
 package links
 
 import (
+	"time"
+
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/timing"
 )
+
+// A token whose round trip exceeds maxTokenDelay is sent again after tokenRetryInterval, unless the host is overloaded.
+const maxTokenDelay, tokenRetryInterval = 3 * time.Millisecond, 500 * time.Millisecond
 
 // sendLinkEcho measures the round trip of l, and gives the rack the token by which it dates its datagrams.
 func (s *Set) sendLinkEcho(now fabric.Instant, l *Link) {
@@ -13,6 +18,16 @@ func (s *Set) sendLinkEcho(now fabric.Instant, l *Link) {
 	s.SendPacket(node.DataChannel, l.Address, &packet.Packet{
 		Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, HasRevisions: true, LastSeen: packet.LastSeen{Epoch: s.epoch},
 	})
+}
+
+// refreshToken replaces a token that has drifted, or that was delayed on its way to the rack, as in a cold start.
+// Each unmanaged move into the rack waits for as long as the token is behind.
+func (s *Set) refreshToken(now fabric.Instant, l *Link) {
+	isPrecise := l.delay.preciseAt != 0 && now.Sub(l.delay.preciseAt) < holdoverRefreshInterval
+	age := now.Sub(l.echoRequestedAt)
+	if !isPrecise && age >= tokenRetryInterval && (age >= holdoverRefreshInterval || !s.IsHostOverloaded()) {
+		s.sendLinkEcho(now, l)
+	}
 }
 
 // IsDateRecent reports whether date, from the rack of l, is at most MaxLastSeenAge old. Otherwise the rack
