@@ -44,11 +44,16 @@ type rackAnswer struct {
 	dueAt fabric.Instant
 	// answeredAt is the latest instant at which the table had every VM of the rack, or zero.
 	answeredAt fabric.Instant
+	// linkedAt is the last update at which the rack had a working link.
+	linkedAt fabric.Instant
 }
 
 // update takes the racks that have a working link now. Without isFlushed some switch may still hold their routes.
 func (answers rackAnswers) update(now fabric.Instant, linked iter.Seq[fabric.RackID], isFlushed bool) rackAnswers {
-	updated := make(rackAnswers, len(answers))
+	if answers == nil {
+		answers = rackAnswers{}
+	}
+	linkedCount := 0
 	for rack := range linked {
 		answer := answers[rack]
 		if answer.dueAt == 0 {
@@ -56,19 +61,28 @@ func (answers rackAnswers) update(now fabric.Instant, linked iter.Seq[fabric.Rac
 		} else if now >= answer.dueAt && isFlushed {
 			answer.answeredAt = now
 		}
-		updated[rack] = answer
+		answer.linkedAt = now
+		answers[rack], linkedCount = answer, linkedCount+1
+	}
+	if linkedCount == len(answers) {
+		return answers
 	}
 	for rack, answer := range answers {
-		if _, isLinked := updated[rack]; !isLinked && answer.answeredAt != 0 {
-			updated[rack] = rackAnswer{answeredAt: answer.answeredAt}
+		switch {
+		case answer.linkedAt == now:
+		case answer.answeredAt == 0:
+			delete(answers, rack)
+		default:
+			answers[rack] = rackAnswer{answeredAt: answer.answeredAt}
 		}
 	}
-	return updated
+	return answers
 }
 
 // postpone follows a route for an unverified record of rack, which is therefore still announcing.
 func (answers rackAnswers) postpone(now fabric.Instant, rack fabric.RackID) {
 	if answer := answers[rack]; answer.dueAt != 0 {
-		answers[rack] = rackAnswer{max(answer.dueAt, now.Add(announcementTime)), answer.answeredAt}
+		answer.dueAt = max(answer.dueAt, now.Add(announcementTime))
+		answers[rack] = answer
 	}
 }
