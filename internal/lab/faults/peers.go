@@ -6,7 +6,8 @@ import (
 	"bilvane.example/evpn/api/fabric"
 )
 
-const peerCacheBits = 7
+// peerCacheBits covers the 210 peers of a reflector of the reference fabric with few collisions.
+const peerCacheBits = 10
 
 // cachedPeer is what the emulator needs for each datagram. A process that has just woken up has cold
 // caches, and a lookup in the Directory then costs five misses.
