@@ -14,6 +14,8 @@ import (
 
 const (
 	defaultGCPercent = 50
+	// A reflector's heap is mostly tables without pointers, so a quarter of headroom costs it little CPU time.
+	reflectorGCPercent = 25
 	// Tables hold no pointers, so a collection costs little however large they are. A switch collects
 	// after switchGCHeadroom bytes of allocations, but between minSwitchGCPercent and defaultGCPercent of its live heap.
 	switchGCHeadroom   = 2 << 20
@@ -29,7 +31,7 @@ const (
 // TuneRuntime configures the Go runtime for a process that runs one node of role. The GOMAXPROCS
 // and GOGC environment variables take precedence.
 func TuneRuntime(role api.Role) {
-	threadCount := runtime.GOMAXPROCS(0)
+	threadCount, gcPercent := runtime.GOMAXPROCS(0), defaultGCPercent
 	switch role {
 	case api.RoleSwitch:
 		threadCount = 1
@@ -37,13 +39,14 @@ func TuneRuntime(role api.Role) {
 		threadCount = min(threadCount, 2)
 	case api.RoleReflector:
 		// The loop, the store and two writers. Each collection would wake a thread per core, and wait for all of them.
-		threadCount = min(threadCount, 4)
+		threadCount, gcPercent = min(threadCount, 4), reflectorGCPercent
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(threadCount)
 	}
 	if os.Getenv("GOGC") == "" {
-		if debug.SetGCPercent(defaultGCPercent); role == api.RoleSwitch {
+		debug.SetGCPercent(gcPercent)
+		if role == api.RoleSwitch {
 			keepHeadroomConstant()
 		}
 	}
