@@ -42,12 +42,13 @@ func (f *fixture) finishCommit(err error) {
 // newStartingFixture returns a reflector with an empty disk and no peer.
 func newStartingFixture() *fixture { return newFixtureWithMesh([]config.Peer{meshPeer}) }
 
-func newFixtureWithMesh(mesh []config.Peer) *fixture {
+func newFixtureWithMesh(mesh []config.Peer, furtherSwitches ...config.Client) *fixture {
 	settings := config.Reflector{
 		Process: config.Process{Listen: self.Address}, Router: config.Router{RouterID: self.RouterID, ASN: peeringtest.ASN},
 		Mesh:     mesh,
 		Switches: []config.Client{{Peer: firstSwitch, Racks: []fabric.RackID{1}}, {Peer: secondSwitch, Racks: []fabric.RackID{2}}},
 	}
+	settings.Switches = append(settings.Switches, furtherSwitches...)
 	settings.ApplyDefaults()
 	harness, environment := peeringtest.NewHarness()
 	f := &fixture{Harness: harness}
