@@ -21,10 +21,14 @@ type feedFixture struct {
 	addressCount                int
 }
 
-func newFeedFixture(isActive bool) *feedFixture {
+func newFeedFixture(isActive, sharesHost bool) *feedFixture {
 	var clients []config.Client
 	for index := range feedCount {
-		clients = append(clients, config.Client{Peer: peeringtest.NewIdentity(uint8(10 + index)), Racks: []fabric.RackID{fabric.RackID(10 + index)}})
+		identity := peeringtest.NewIdentity(uint8(10 + index))
+		if sharesHost {
+			identity.Address = fabric.Endpoint{IP: self.Address.IP, Port: uint16(5000 + 2*index)}
+		}
+		clients = append(clients, config.Client{Peer: identity, Racks: []fabric.RackID{fabric.RackID(10 + index)}})
 	}
 	f := &feedFixture{fixture: newFixtureWithMesh(nil, clients...)}
 	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
@@ -63,13 +67,21 @@ func (f *feedFixture) runChanges(changeRate int, duration time.Duration) {
 	}
 }
 
-func TestActiveFeedPausesHalfAsLongWhileChangesAreFew(t *testing.T) {
-	for changeRate, expectedPause := range map[int]time.Duration{400: 21 * time.Millisecond, 1400: 42 * time.Millisecond} {
-		f := newFeedFixture(true)
-		f.runChanges(changeRate, 3*time.Second)
+func TestActiveFeedPausesHalfAsLongWhileWakeUpsAreCheap(t *testing.T) {
+	for name, test := range map[string]struct {
+		changeRate    int
+		sharesHost    bool
+		expectedPause time.Duration
+	}{
+		"few changes":  {400, false, 21 * time.Millisecond},
+		"many changes": {1400, false, 42 * time.Millisecond},
+		"shared host":  {400, true, 42 * time.Millisecond},
+	} {
+		f := newFeedFixture(true, test.sharesHost)
+		f.runChanges(test.changeRate, 3*time.Second)
 		times := f.batchTimes[0][len(f.batchTimes[0])-11:]
-		if pause := times[10].Sub(times[0]) / 10; pause < expectedPause || pause >= expectedPause+harnessStep {
-			t.Errorf("%d changes a second: mean pause %v, expected %v", changeRate, pause, expectedPause)
+		if pause := times[10].Sub(times[0]) / 10; pause < test.expectedPause || pause >= test.expectedPause+harnessStep {
+			t.Errorf("%s: mean pause %v, expected %v", name, pause, test.expectedPause)
 		}
 	}
 }
@@ -85,7 +97,7 @@ func countDensestWindow(times []fabric.Instant, window time.Duration) (maxCount 
 }
 
 func TestPeriodicStandbyBatchesAreSpread(t *testing.T) {
-	f := newFeedFixture(false)
+	f := newFeedFixture(false, false)
 	f.reflector.feed.announceStatus()
 	f.runChanges(200, 5*time.Second)
 	var lastTimes []fabric.Instant
@@ -101,7 +113,7 @@ func TestPeriodicStandbyBatchesAreSpread(t *testing.T) {
 }
 
 func TestAttachmentReachesStandbyFeedsInTurn(t *testing.T) {
-	f := newFeedFixture(false)
+	f := newFeedFixture(false, false)
 	f.runChanges(1000, time.Second)
 	sentAt := f.Now
 	f.first.Send(&wire.Attachments{Records: []fabric.Attachment{{Rack: 1, Switch: firstSwitch.RouterID, Endpoint: firstSwitch.Address, Sequence: 1, State: fabric.LinkUp}}})
