@@ -47,7 +47,7 @@ func (s *Set) measureDelay(now fabric.Instant, l *Link, gracePeriod bfd.GracePer
 		return
 	}
 	if monitor.best == delayFast {
-		s.refreshToken(now, l)
+		s.replaceDelayedToken(now, l)
 		return
 	}
 	monitor.firstRequestedAt, monitor.slack = cmp.Or(monitor.firstRequestedAt, now), bfd.DetectMultiplier*gracePeriod.Slack

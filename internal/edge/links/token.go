@@ -20,12 +20,10 @@ func (s *Set) sendLinkEcho(now fabric.Instant, l *Link) {
 	})
 }
 
-// refreshToken replaces a token that has drifted, or that was delayed on its way to the rack, as in a cold start.
+// replaceDelayedToken repeats a token that was delayed on its way to the rack, as in a cold start.
 // Each unmanaged move into the rack waits for as long as the token is behind.
-func (s *Set) refreshToken(now fabric.Instant, l *Link) {
-	isPrecise := l.delay.preciseAt != 0 && now.Sub(l.delay.preciseAt) < holdoverRefreshInterval
-	age := now.Sub(l.echoRequestedAt)
-	if !isPrecise && age >= tokenRetryInterval && (age >= holdoverRefreshInterval || !s.IsHostOverloaded()) {
+func (s *Set) replaceDelayedToken(now fabric.Instant, l *Link) {
+	if l.delay.preciseAt < l.echoRequestedAt && now.Sub(l.echoRequestedAt) >= tokenRetryInterval && !s.IsHostOverloaded() {
 		s.sendLinkEcho(now, l)
 	}
 }

@@ -26,9 +26,10 @@ func countTokens(delayedCount, runQueueDepth int) (tokenCount int) {
 	s.Add(start, config.Link{Rack: 1}, 0, false)
 	l := s.Find(1)
 	l.delay.firstRequestedAt = start
+	s.sendLinkEcho(start, l)
 	for now := start; now.Sub(start) < 30*time.Second; now = now.Add(interval) {
 		d.SampleOverload(now)
-		if s.refreshToken(now, l); l.echoRequestedAt != now {
+		if s.replaceDelayedToken(now, l); l.echoRequestedAt != now {
 			continue
 		}
 		roundTrip := time.Millisecond
@@ -42,10 +43,10 @@ func countTokens(delayedCount, runQueueDepth int) (tokenCount int) {
 
 func TestDelayedTokenIsReplaced(t *testing.T) {
 	for name, test := range map[string]struct{ delayedCount, runQueueDepth, expectedCount int }{
-		"prompt link":       {0, 0, 2},
-		"three delayed":     {3, 0, 5},
+		"prompt link":       {0, 0, 1},
+		"three delayed":     {3, 0, 4},
 		"always delayed":    {1000, 0, 60},
-		"overloaded switch": {1000, 10, 2},
+		"overloaded switch": {1000, 10, 1},
 	} {
 		if count := countTokens(test.delayedCount, test.runQueueDepth); count != test.expectedCount {
 			t.Errorf("%s: %d tokens, expected %d", name, count, test.expectedCount)
