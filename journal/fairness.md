@@ -1,7 +1,7 @@
 # Fair shares
 
 One tenant's UDP flood gave another 210 ms of delay and 30% loss. The queue was the receiving rack process's socket: 6 MB that all tenants share.
-[Performance](../docs/performance.md#between-guests) has the results.
+[Guest traffic](../docs/guest-traffic.md#figures) has the results.
 
 | option | result |
 |---|---|
@@ -41,8 +41,27 @@ From those I concluded that shedding is not most of it, and suspected the checks
 A frame costs the receiving process about the same in each build, 4.2 to 4.3 µs, and 78% of that is the TAP `write`. It delivers fewer because it runs less. Two flooding senders and four
 nodes share four cores, so the nodes before it presumably wait for a core for longer than its queue of 8 ms lasts. In 0.3 that queue held 400 ms. So about two thirds of the loss is the price of the short queue.
 
-- A longer queue while a flood is alone would regain that. It was not built: the flood would only lose 40% instead of 45%, and another tenant's first frame would wait behind it.
-- Coalescing UDP datagrams for the `write` (Linux 6.2) could more than regain it. It was not built either: a packet socket in a guest, such as a DHCP client's, would see one frame for several datagrams.
+Two changes regain it. Each column is a series of seven alternating runs, as the median in kpps:
+
+| build | first series | second |
+|---|---|---|
+| 0.3 | 225 | 212 |
+| a queue of 8 ms | 188 | |
+| **16 ms while all late frames have one sender** | 204 | 198 |
+| 24 ms in that case | 203 | |
+| **16 ms, and a device's frames are written in one loop** | | 210 |
+
+A second sender keeps the queue at 8 ms for 10 s, so only another tenant's first frames wait behind the longer one.
+
+The other half was not in any one function. A comparison of the two profiles, in ns per delivered frame, showed about 27 ns in *each* function between the event loop and the `write`, and the new layers had added several.
+That fits returns that are mispredicted after a system call, though no counter confirmed it. The first frame of a series is still written at once, which keeps the latency of a single packet and the port's count of failed writes.
+
+Coalescing UDP datagrams for the `write` (Linux 6.2) could gain more. It was not built: a packet socket in a guest, such as a DHCP client's, would see one frame for several datagrams.
+
+## The delay of another tenant
+
+The p99 was first measured as 18 ms. As the round trip of 400 pings, on the flood's 4 cores, the median is 19 ms and the p99 31 to 35 ms, **which misses the target of 30.** The build before both changes has 29.5, 30.8 and 34.4 by that method.
+The queue accounts for 8 ms, and the rest is presumably the wait for a core at each hop. A limit of 4 ms was not tried: one TCP stream queues for 3 to 5 ms.
 
 ## Egress rate
 

@@ -1,7 +1,7 @@
 # Mixed packet sizes to many switches
 
 UDP segmentation offload needs datagrams of one size for one destination. With IMIX (60, 590 and 1,404 bytes as 7:4:1) a run ended after two datagrams, and each pass
-through the kernel costs 3.2 µs. The target was 400,000 packets/s through one switch to 32 others. [Performance](../docs/performance.md#between-guests) has the result, which misses it.
+through the kernel costs 3.2 µs. The target was 400,000 packets/s through one switch to 32 others. [Guest traffic](../docs/guest-traffic.md#figures) has the result, which misses it.
 
 | option | result |
 |---|---|
@@ -16,3 +16,6 @@ The first table had 1,024 entries. A collision of two flows starts a new run, an
 The wrong guess was that the switch is the limit. It forwards 99% of what the rack process sends. That process is saturated at about 300,000 frames/s of any size:
 37% of its time is one TAP `read` per frame, and 39% `sendmmsg`. The switch shows as busy only because it takes smaller batches when it has time.
 More threads in the switch would therefore not raise this figure. A multi-queue TAP device, or batched reads, would.
+
+That was not the whole cause either. With one generator the TAP device dropped 0.4% of the frames, so the generator is saturated at about the same rate. But three generators on 10 cores gave 252 to 329 kpps, against 242 to 306 with one.
+The rack process spent 46% in `sendmmsg`, and the switch 81%, each on a full core. So the target needs fewer passes through the kernel in both, which means several frames in one datagram.

@@ -40,6 +40,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Restarts of a distant reflector | `recovery/start-lag-accumulates-and-delays-moves` | |
 | Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `burst-on-crowded-host-is-deferred` | |
 | Wide faults, a join after a site's heal, and high move rates | | needs the full-size fabric |
+| False detections with `tls: true` | | needs the full-size fabric |
 | A saturated host, and `import: all` | `withdrawal-waits-for-run-queue` | the rest needs the full-size fabric, or a whole machine: the simulator models no CPU time per record |
 
 ## Routing

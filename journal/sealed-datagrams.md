@@ -71,4 +71,7 @@ The others had been among the witnesses of the restarted one. Two remedies were 
 The repair is at the other end. The restarted switch knows which switches no reflector hears, and starts the handshakes with those, in 8 rounds of 250 ms. A healthy fabric sends nothing more.
 A cut-off switch that has no data path to it during those 2 s, and gets one before it gets a reflector, still loses one datagram.
 
-Those runs used 3.2 to 3.3 cores sealed and 3.0 to 3.3 unsealed, but so near saturation that says little. The reference fabric has not been run sealed.
+Those runs used 3.2 to 3.3 cores sealed and 3.0 to 3.3 unsealed, but so near saturation that says little.
+
+One run of the [reference fabric](feed-interval.md) with `tls: true` had 18% more CPU time, 15,423 false detections and 3 late broadcasts. It was not traced.
+The examples are bursts of one switch's tunnels, which fits the first broadcast to hundreds of peers, each with a handshake. Unlike an echo's reply, that of a hello arrives on the data socket, which is not drained before the timers run.

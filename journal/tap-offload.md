@@ -1,7 +1,7 @@
 # Segmentation offload on the TAP devices
 
 One TCP stream between two guests got 1.4 Gbit/s, a tenth of kernel VXLAN. Three quarters of the receiving rack process's time was one `write` per frame, each of which
-runs the redirection, the guest's TCP and a wake-up. [Performance](../docs/performance.md#between-guests) has the results.
+runs the redirection, the guest's TCP and a wake-up. [Guest traffic](../docs/guest-traffic.md#figures) has the results.
 
 ## Options
 
@@ -39,6 +39,25 @@ ran only 2,000 times a second. One `recvmmsg` took up to 2 MB, and acknowledgeme
 
 The ranges overlap, but an earlier series of six had the same total: 5.6 and 6.5. Fixed reads of 4 and 12 messages gave 6.1 and 6.4 against 5.7.
 Three later runs of the whole benchmark gave 6.4 (6.3-7.0) against the kernel's 14.3, or 0.45. So the gain is within the variation between series, and the target of 0.6 is missed.
+
+## What limits it
+
+In a later profile the four nodes and two guests used 2.9 of 4 cores, and `sendmmsg`, `recvmmsg` and `epoll` were 56% of a switch. The port's rules were about 15% of the sending rack process, and now run once per 64 KB frame.
+That is 4% of all CPU time, below the variation between runs, so its gain alone was not resolved.
+
+I suspected that a node which wakes up waits behind another for a whole time slice. Three alternating runs, the first on a host with heavy steal:
+
+| scheduling of the four nodes | one stream, Gbit/s |
+|---|---|
+| default | 2.4, 5.7, 6.0 |
+| a slice of 100 µs (`sched_setattr`) | 1.6, 5.7, 5.6 |
+| a slice of 500 µs | 1.0, 6.2, 6.6, but fewer small packets |
+| each pinned to a core | 5.2, 5.7, 5.8 |
+
+None was kept. The final pairs gave 0.37, 0.45 and 0.48 of kernel VXLAN on 4 cores, and 0.33, 0.56 and 0.61 on 8. **The target of 0.6 is missed,** and so are 1.2 with a segmented underlay (1.1) and 1.5 of wireguard-go when sealed (1.0).
+Each frame is copied into and out of four processes, and a sealed one is encrypted and decrypted on each of three hops, where WireGuard has one.
+
+A transfer of 10 GB had equal CRCs at both ends.
 
 ## Details
 
