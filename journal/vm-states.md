@@ -22,6 +22,6 @@
 | `isRestored`, `isLocationEpochRestored` | `provenance` | 4, 3 |
 | `isLocationEpochKnown`, `awaitsNotice` | `locationEpochState` | 4, 3 |
 
-The caller's four settings stay booleans, in `vmSettings`, and so do the independent facts of `vmHistory`.
+`isResumed` became `presence` afterwards, when [a fix](blackbox-after-one-migration.md) needed a third value. The caller's four settings stay booleans, in `vmSettings`, and so do the independent facts of `vmHistory`.
 
 The traces of 60 default and 30 dense seeds are identical before and after. The simulator has no ports, so for those the evidence is the lifecycle model.
