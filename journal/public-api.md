@@ -41,4 +41,13 @@ With 120,000 rack processes, a command took 4.0 to 4.3 s and 800 MB, nearly all 
 | Parse only the candidates, and validate them against the switches (chosen) | see [Servers](../docs/servers.md#large-inventories) |
 
 The scan decides no value. A miss or any error leads to the full parse, so messages keep their line numbers. `backup` looks like a command for reflectors only, but sends the list of all racks, so it still parses everything.
-`vm update` must find superseded ports, which no table lists, so it still asks every process.
+
+`vm update` must reach a VM's inactive and superseded ports, which no table lists. It asked every process, as did `vm list --vni`: 120,000 TLS handshakes, which no faster parser would help.
+
+| option | result |
+|---|---|
+| Racks announce their inactive ports | exact, but a new record family for one command |
+| Ask the racks of the switches that import the tenant segment | exact, but 40 servers per pair of switches, and all of them for a large tenant |
+| Ask the racks of the record and of its recent changes, and follow `to_rack` (chosen, above 1,000 processes) | 0.18 to 0.31 s. It misses a port that was attached inactive without `prepare`, or superseded before the reflector's log begins. So it says what it has asked, and `--all-racks` remains |
+
+The source still refuses an update that has missed the destination of a prepared migration. A `vm list` without any filter reads every process, as it must.

@@ -36,7 +36,27 @@ The first version lost the queue of an egress rate, and that of an inactive port
 A migration lost the egress queue too, which lasts 2.6 s at 100 kbit/s. It now drains at its rate after the guest has left. Those frames are marked as a managed VM's, so that no switch learns from them.
 Frames that could claim an address in the old rack are still dropped: control protocols, and those from a further MAC, which the destination would take for a failover.
 
-## What is missed
+## A crash
 
-The goal for a crash was 1.5 s. With shared netlink sockets, the dying process still needed 3.5 to 4.9 s to exit, which I attribute to the close of 2,000 TAP descriptors, each under the RTNL lock. Nothing can start before that, because it holds the ports. The start then took 3.8 to 5.5 s, because it checks each redirection.
-The way out is to keep a duplicate of each descriptor in another process, such as systemd's descriptor store. That was not built, because no test here runs under a real systemd.
+The goal is 1.5 s with 2,000 ports. I had attributed the exit of 3.5 to 4.9 s to the RTNL lock, and the start to the netlink requests. A profile showed half of the start in `fib6_walk` instead: at each change of a
+device's carrier, and at each `TUNSETOWNER` and `TUNSETPERSIST`, the kernel walks every IPv6 route of the namespace, and each port adds some. `addrgenmode none` does not prevent that, but `disable_ipv6` does.
+
+The other half repeated the checks of an attach, which a planned restart already skipped. Now a restored device is only attached again, and the check of each second repairs it as it would have in the old process.
+
+| 2,000 ports, on 4 cores of a busy virtual machine | exit | from there to the first reply, with 0.1 s of `RestartSec` | longest gap |
+|---|---|---|---|
+| veth, before; four runs | 1.6 to 3.3 s | 3.5 to 6.0 s | 5.0 to 9.4 s |
+| veth, both changes; seven runs | 0.45 to 1.28 s | 0.37 to 0.46 s | 0.82, 1.02, 1.49, 1.63, 1.68, 1.70, 1.72 s |
+| TAP devices in 2,000 namespaces, with the checks but no netfilter socket; two runs | 1.1 and 1.5 s | 0.83 and 0.96 s | 1.9 and 2.5 s |
+| the same without the checks; one run | 1.2 s | 0.52 s | 1.7 s |
+
+The two changes were not measured apart, but only the first can shorten the exit. A planned restart fell from 0.5 to 0.2 s, because the identity check no longer reads the link.
+
+**So the goal is met in 3 of 7 runs.** What remains is `synchronize_net` in the last close of each TAP descriptor: one expedited RCU grace period under the RTNL lock, so threads cannot overlap them.
+A program that only closes such descriptors takes 0.35 to 0.67 ms for each here, and 0.03 to 0.07 ms to open one. It has not been measured on an idle or a physical machine.
+
+| way to avoid the close | why it was not built |
+|---|---|
+| systemd's descriptor store | the right one, and it would keep the guests' frames too. No test runs under a real systemd, and each release of a device would have to wait for an asynchronous removal |
+| a child process that holds duplicates | the unit's `KillMode` ends it with its parent |
+| one TAP device for all interfaces of a namespace | each guest needs its own queue, for fairness |

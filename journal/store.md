@@ -108,7 +108,7 @@ a write that a crash interrupted. Its sync offsets expose damage only when a lat
 |---|---|
 | pad each commit to the next block | not built: 32 KiB per commit, and the last commit is still unprotected |
 | the last commit's number in a second file, synced after the acknowledgement | not built: a power loss is when the log's last sector is torn, and also when that write is lost |
-| **the same, synced before it** | chosen: a commit of one address takes 0.70 ms instead of 0.33 (300 commits each), and a reflector commits at most every 50 ms |
+| **the same, synced before it** | chosen: a commit of one address takes 0.70 ms instead of 0.33 (300 commits each), and a busy reflector commits at most every 50 ms |
 
 The number is written after the log's fsync, never beside it: a number ahead of the log would make a power loss look like corruption. Two slots survive a torn write. A missing or
 unreadable file proves nothing about the table, so it is ignored. The first read of a store is now read-only. Opening for writes flushed the readable part and deleted the
