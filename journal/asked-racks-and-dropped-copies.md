@@ -50,10 +50,10 @@ A link now stays new until it leaves the lowest rank: 0 of 40 streams. The alter
 
 | seed | kind |
 |---|---|
-| dense 530001983 (`open/reflector-serves-without-copy-of-restarted-peer`), 640001379 | [a rack denies a VM that has moved](indistinguishable-histories.md#a-rack-denies-a-vm-that-has-moved) to a rack without a link. The only record is from an old disk |
-| dense 640001472; dense with routing 640100058 | [a deleted address whose rack has no witness](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness): the rack's switches are down, or its only link is |
+| dense 530001983 (`open/reflector-serves-without-copy-of-restarted-peer`), 640001379, 646000653, 646004521 | [a rack denies a VM that has moved](indistinguishable-histories.md#a-rack-denies-a-vm-that-has-moved) to a rack without a link. The only record is from an old disk |
+| dense 640001472, 646001808; dense with routing 640100058 | [a deleted address whose rack has no witness](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness): the rack's switches are down or cut off, or its only link is down. For 640100058 that is read from the faults alone |
 
-The checker excuses the first kind if the disk is old, by item 7. It counts these two because the reflector restarts once more, with that same disk kept, before it has committed anything. The checker was left as it is.
+The checker excuses the first kind if the disk is old, by item 7. It counts these seeds because the reflector restarts once more, with that same disk kept, before it has committed anything. The checker was left as it is.
 
 `--focus on_demand --routing --seed 7700161` was an error of the checker, which e49ca1af removed: it did not count a subnet's bindings towards the threshold. With that line reverted, the seed fails again.
 
@@ -61,3 +61,43 @@ The checker excuses the first kind if the disk is old, by item 7. It counts thes
 
 `open/discarded-disk-serves-before-the-rack-announces` is late in 8 of 30 streams. A serving reflector finds its disk old, and a join waits 1.6 s, because a rack's denial takes 1.5 s and the deadline of a move is 1 s.
 In stream 7 the joined tenant segment has no record that needs a denial, so serving each tenant segment after its own decisions would pass it. That needs markers and Readiness per tenant segment, and was not built.
+
+The late join of `open/deletion-with-revision-1` (4 of 30 streams) has the same order of events in stream 0: a skipped reflector returns with an old disk 0.5 s before the join, and decides for 2 s. That is read from the logs alone.
+
+## Fresh seeds
+
+Each cell has the seeds run, those with a wrong answer, and those with missed deadlines only. Each distribution starts 100,000 seeds after the one above it, from the column's first seed.
+
+| distribution | d48af563, from 640000000 | 760e2b08, with these fixes, from 646000000 |
+|---|---|---|
+| `dense` | 3,200; 2; 97 | 4,800; 3; 127 (2.6%) |
+| `dense` with routing | 400; 3; 8 | 600; 0; 7 |
+| `recovery` | 500; 0; 0 | 750; 0; 0 |
+| `on_demand` | 500; 1; 1 | 750; 0; 2 |
+| `fills` | 500; 0; 0 | 750; 0; 0 |
+| `saturation` | 500; 0; 1 | 750; 0; 0 |
+| `timers` | 500; 0; 6 | 750; 0; 2 |
+| `split` | 500; 0; 0 | 750; 0; 0 |
+| `aging` | 500; 0; 0 | 750; 0; 1 |
+| `extreme` | 500; 0; 1 | 750; 0; 1 |
+| `loss` | 500; 0; 1 | 750; 0; 3 |
+| `paths` | 500; 0; 0 | 750; 0; 1 |
+| `regions` | 500; 0; 1 | 750; 0; 4 |
+| `on_demand` with routing | 150; 4; 1 | 300; 11; 1 |
+| default with routing | 500; 0; 0 | 750; 0; 0 |
+| `large` | 20; 0; 0 | 40; 0; 1 |
+| default | 4,000; 0; 2 | 6,000; 0; 1 |
+
+The dense rate has not fallen: it consists of the two kinds above, which these fixes do not touch. Two builds in between had no wrong answer in 2,000 dense seeds from 642000000 and 644000000.
+
+The routed wrong answers, apart from 640100058, are drops for [a sender without a record](routing-isolation.md#a-sender-without-a-record). With `import: on_demand` that is frequent, 11 of 300 seeds, because every VM that moves in during an isolation is one.
+A print at that check confirmed it for 7 of the 11; the others have the same drop reason.
+
+## Mutants
+
+All 126 are caught, 54 of them on builds shortly before 760e2b08. `relay-keeps-a-date-from-before-a-step-back` survived at first: its test was one timing stream of a saved scenario, and the timing had shifted. It now has a unit test.
+
+## A lead
+
+`rejectAnnouncement` counts a conflict only after the first round of probes. By reading, a managed duplicate that its rack reclaims in the inquiry round escapes the backoff. `TestOneMACAliveOnTwoRacks/managed` is at its limit of 20 changes,
+and one experiment with other timing gave 22. The candidate, `current.round != 0`, was not tried.

@@ -26,6 +26,8 @@ In history B the VM was deleted in rack 5 and collected before the same losses, 
 Promise 3 forbids the record of rack 1 in B, because the reachable nodes know of the collection. Promise 4 forbids its removal in A. A wait for rack 5 never ends in B, and would stop every join.
 A wait for the racks that have a link changes nothing here, since rack 5 has none at the decision.
 
+That scenario passes 60 streams at 760e2b08, probably by a shift of timing. [Other seeds](asked-racks-and-dropped-copies.md#seeds-of-kinds-that-have-a-proof) still show the case.
+
 ## A join ends before a new route arrives
 
 `join-precedes-own-deletion.yaml`, 16 of 30 timing streams, and `dense` seed 110005236. Every disk is old, and a switch joins while the racks announce their VMs again.
@@ -68,4 +70,4 @@ through such restarts, so the real loss no longer adds up, and none of 12 does (
 ## Not resolved: a late join in `deletion-with-revision-1.yaml`
 
 The wrong answer that named the scenario is fixed. In 2 of 100 streams, and none of the first 30, a restarted switch's join takes over 1 s. In stream 44 two reflectors restart from old disks during it,
-while a switch has been cut off for 3 s, and they recover 0.5 s after the deadline. Why the switch's serving reflector does not cover them was not traced, and no fix was tried.
+while a switch has been cut off for 3 s, and they recover 0.5 s after the deadline. It probably [waits for their decisions](asked-racks-and-dropped-copies.md#not-fixed-a-join-waits-for-a-denial), and no fix was tried.
