@@ -57,6 +57,24 @@ It was 10 of 600 seeds of `--focus on_demand --routing`.
 The answer is as safe as the answering switch's own routing, and is not passed on. It also serves a VM that is created behind the only cut-off switch.
 In what remains (`no-switch-confirms-the-sender`), the switches that know the VM are dead or behind a partition. The two histories then give the same input to every switch in reach.
 
+## A released VNI that is reused without a network
+
+A tester found the rest of the second history. `remove-subnet` succeeds on one side of a partition, the orchestrator gives the VNI to another tenant as a bridged segment, and that tenant's new VM starts on the other side.
+Its pings reached the former network, 20 of 20, in two cases (`recovery/partitioned_site_routes_later_tenant` and `recovery/reused_mac_is_routed_in_former_network`). **Both are open.**
+
+| case | the history with the same input, in which the switch must route |
+|---|---|
+| The switch has a reflector, which is behind the partition too | the former tenant starts a VM in a partitioned site, or while any one reflector is dead |
+| The switch is cut off, and the new VM has the MAC of a deleted one | that VM moves or restarts during an outage of the reflectors (promise 5) |
+
+| option | why not |
+|---|---|
+| Check senders whenever the mesh is incomplete | one dead reflector would stop the routing of every new VM in the fabric. It does not cover the second case |
+| `remove-subnet` and `delete` fail until every switch has the removal | the leak stays for a caller that goes on, and one dead switch fails every tenant's teardown until it is retired. It is the best of these, if users prefer that failure |
+| An attach names the port's network, and a switch routes only for such ports | it separates the histories, so it is the real repair. It changes every attach, migration and plug-in, and leaves unmanaged VMs without routing |
+
+None was built. `add-subnet` and `create` already refuse such a VNI, so the leak needs a reuse outside any network.
+
 ## The lab's check
 
 No packet of the lab was addressed to another network, so `tenant_leaks` could not fail for a router. `load.cross_network_pps` sends such packets, from a random stream of their own, so a scenario without the key keeps its traffic.
