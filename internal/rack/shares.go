@@ -7,15 +7,15 @@ import (
 	"bilvane.example/evpn/internal/core/node"
 )
 
-// A burst that is spread over many racks fills no rack's window. On a saturated host, its changes would queue ahead of the other
+// A burst that is spread over many racks fills no rack's window. On a crowded host, its changes would queue ahead of the other
 // tenants' in every node. So each tenant segment then has a share of the process's slots (journal/tenant-bursts.md).
 const (
 	minShareLimit = 32
-	// While the shares apply, the process has only saturatedHostSlots, or twice the share.
-	saturatedHostSlots = 1024
+	// While the shares apply, the process has only crowdedHostSlots, or twice the share.
+	crowdedHostSlots = 1024
 	// shareReturnTime is the mean return time that a tenant segment with a full share converges to.
 	shareReturnTime = 200 * time.Millisecond
-	// One return changes the limit by at least minShareStep, and by idleShareStep on a host that is not saturated.
+	// One return changes the limit by at least minShareStep, and by idleShareStep on a host that is not crowded.
 	minShareStep, idleShareStep = -0.5, 2
 	// shareCountInterval is the time for which a slot that ends without a return still counts.
 	shareCountInterval = 50 * time.Millisecond
@@ -23,9 +23,9 @@ const (
 
 // tenantShares limits the slots of each tenant segment in a rack process. The zero value and nil limit nothing.
 type tenantShares struct {
-	// limit is zero unless the host has been saturated within congestionLifetime, last at saturatedAt.
-	limit       float64
-	saturatedAt fabric.Instant
+	// limit is zero unless the host has been crowded within congestionLifetime, last at crowdedAt.
+	limit     float64
+	crowdedAt fabric.Instant
 	// heldCounts counts the slots in the racks that have a reflector. Those of other racks do not return, and cause no load.
 	heldCounts map[fabric.VNI]int
 	countedAt  fabric.Instant
@@ -40,14 +40,14 @@ func (s *tenantShares) hasRoom(vni fabric.VNI) bool {
 
 func (s *tenantShares) getHostLimit() int {
 	if s.isActive() {
-		return max(saturatedHostSlots, 2*int(s.limit))
+		return max(crowdedHostSlots, 2*int(s.limit))
 	}
 	return maxHostSlots
 }
 
 // countSlots precedes the admissions of one Advance.
 func (s *tenantShares) countSlots(now fabric.Instant, racks []rack, host node.Host) {
-	if now.Sub(s.saturatedAt) > congestionLifetime {
+	if now.Sub(s.crowdedAt) > congestionLifetime {
 		s.limit = 0
 	}
 	if s.isActive() && now.Sub(s.countedAt) < shareCountInterval {
@@ -60,8 +60,8 @@ func (s *tenantShares) countSlots(now fabric.Instant, racks []rack, host node.Ho
 	if waitingCount == 0 && !s.isActive() {
 		return
 	}
-	if waitingCount+heldCount > minShareLimit && node.IsSaturated(host, now) {
-		s.limit, s.saturatedAt = max(s.limit, minShareLimit), now
+	if waitingCount+heldCount > minShareLimit && node.IsCrowded(host, now) {
+		s.limit, s.crowdedAt = max(s.limit, minShareLimit), now
 	}
 	if !s.isActive() {
 		s.heldCounts = nil
@@ -101,7 +101,7 @@ func (s *tenantShares) recordReturn(now fabric.Instant, vni fabric.VNI, returnTi
 		return
 	}
 	step := max(minShareStep, 1-float64(returnTime)/float64(shareReturnTime))
-	if !node.IsSaturated(host, now) {
+	if !node.IsCrowded(host, now) {
 		step = idleShareStep
 	}
 	s.limit = min(max(minShareLimit, s.limit+step), maxHostSlots/2)

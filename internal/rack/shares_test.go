@@ -72,7 +72,7 @@ func TestBurstInManyRacksDoesNotDelayAnotherTenant(t *testing.T) {
 	}
 }
 
-func TestShareLimitsOnlyOnSaturatedHost(t *testing.T) {
+func TestShareLimitsOnlyOnCrowdedHost(t *testing.T) {
 	for runQueueDepth, expected := range map[int]int{0: 400, 100: minShareLimit} {
 		f := newQueuedFabric(t, 1, runQueueDepth)
 		f.addManagedVMs(testRack, burstVNI, 0, 400)
@@ -95,9 +95,9 @@ func TestShareGrowsWhileChangesReturnInTime(t *testing.T) {
 	}
 }
 
-func TestSaturatedProcessHasFewerSlots(t *testing.T) {
+func TestCrowdedProcessHasFewerSlots(t *testing.T) {
 	const rackCount, segmentCount = 8, 64
-	for runQueueDepth, maxCount := range map[int]int{0: rackCount * segmentCount * 4, 100: saturatedHostSlots} {
+	for runQueueDepth, maxCount := range map[int]int{0: rackCount * segmentCount * 4, 100: crowdedHostSlots} {
 		f := newQueuedFabric(t, rackCount, runQueueDepth)
 		for index := range rackCount * segmentCount {
 			f.addManagedVMs(f.host.racks[index%rackCount].id, fabric.VNI(1+index), 0, 4)

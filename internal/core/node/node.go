@@ -131,6 +131,15 @@ func IsSaturated(host Host, now fabric.Instant) bool {
 	return host != nil && host.GetRunQueueDepth(now) >= saturationDepth
 }
 
+// crowdedDepth is the run queue depth from which a host has no capacity to spare. The switches of a half idle host
+// wake together, and then briefly exceed saturationDepth (journal/tenant-bursts.md).
+const crowdedDepth = 12
+
+// IsCrowded reports whether further work on host, which may be nil, would delay every process.
+func IsCrowded(host Host, now fabric.Instant) bool {
+	return host != nil && host.GetRunQueueDepth(now) >= crowdedDepth
+}
+
 // StoreMetadata is the part of a reflector's durable state that is not an address.
 type StoreMetadata struct {
 	// SavedAt is the fabric time of the commit.

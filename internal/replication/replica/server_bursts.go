@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -17,8 +18,6 @@ const (
 	// The tenant segments beyond their share have a burst of their own, tenantBurstFactor times as long as the common one. Its
 	// rate is no higher, because the cold start of a large tenant segment would slow down to that rate, and be streamed whole.
 	tenantBurstFactor = 7
-	// That burst uses only spare capacity. It is withheld for one burst time after a run queue of crowdedDepth threads per core.
-	crowdedDepth = 8
 	// A rack that has exceeded its reserve counts as quiet again after at most reserveDebtFactor burst times. In a cold start
 	// the racks of a process take turns, and a shorter debt would log the first records of each turn.
 	reserveDebtFactor = 5
@@ -40,7 +39,7 @@ type unloggedChanges struct {
 	startedAt, latestAt fabric.Instant
 	// routedAt is the latest unlogged change that was no copy, and overloadedAt the latest that no share has caused.
 	routedAt, overloadedAt fabric.Instant
-	// crowdedAt is when a tenant segment beyond its share last found a run queue of crowdedDepth.
+	// crowdedAt is when a tenant segment beyond its share last found the host crowded.
 	crowdedAt fabric.Instant
 	// sampledCount is count at sampledAt. quietCount is the sample before it, at least getQuietTime earlier.
 	quietCount, sampledCount uint64
@@ -100,7 +99,7 @@ func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack 
 // times as much as a reconciled one, and on a crowded host that delays the changes of every tenant.
 func (s *Server) hasSpareCapacity(now fabric.Instant) bool {
 	u := &s.unlogged
-	if machine := s.config.Machine; machine != nil && machine.GetRunQueueDepth(now) >= crowdedDepth {
+	if node.IsCrowded(s.config.Machine, now) {
 		u.crowdedAt = now
 	}
 	return u.crowdedAt == 0 || now.Sub(u.crowdedAt) >= s.config.Parameters.CreationBurstTime
