@@ -91,3 +91,6 @@ One run each, on 32-core guests that ran nothing else. None alternated with d932
 | The store's skip list, one insertion per tenant segment and commit | 0.4 | unchanged |
 
 Nothing else exceeded 0.3 cores. Under overload a falsely suspected reflector makes all others ask for copies, and the switches then spend 0.4 cores on finding their own pending changes.
+
+With these changes and the [start under joins](restart-under-joins.md), one run of `capacity.yaml` at **7,000 moves/s** with all eight faults, on a guest that ran nothing else, had a move p50 / p99 of 291 / 695 ms on 28.0 cores.
+Its only violations were 3,287 late moves, nearly all in the 6 s from the reflector's kill, by the timeline. That reflector took 14.5 s to serve from an empty disk, and the longest move 16 s. The longest withdrawal took 411 ms. The gain of the buffered counts alone was not timed, and 6,000 was not repeated.

@@ -66,3 +66,8 @@ The limit on versions cut the fetched bytes with old disks from 159 to 54 MB, an
 
 - **Keep sessions through a pause.** A paused process's kernel acknowledges, so TCP has no backoff and the 2 s limit of a suspension is not needed. It would not help after a partition, which chaos draws as often.
 - **BFD without a session,** so that a returning reflector knows within 50 ms which switches are alive. It would remove the wait of a mass removal, and needs a third state in the reachable set on the wire.
+
+## `reflector-outages.yaml` in release 0.4
+
+One run on 32 cores that ran nothing else had 8,458 late moves of up to 10.1 s, and no other violation. Release 0.3 had 7,847. The timeline has no slow second after the pause. The fabric recovered 5.0 s after the restart with disks, and 7.9 s after that without,
+and the moves' wait is before the first reflector (p99 6.0 s). A run with 2.4 cores stolen had 18,263. Nothing was changed for it.

@@ -67,13 +67,27 @@ The cold start of `large-segment-joins.yaml` then took 28 s on 4 cores, beside t
 | option | verdict |
 |---|---|
 | A rate per tenant segment in the rack process | A fixed one throttles an idle fabric. One that follows the run queue stays at its minimum beside other work, and one that follows the returns reacts after 10,000 admissions |
-| **A share of the process's slots, on a saturated host** | Chosen. It is self-clocking, so the burst's queue is bounded from the first sample of the run queue. Counting the slots anew every 50 ms replaces bookkeeping at each of the ways in which a slot ends |
+| **A share of the process's slots, on a crowded host** | Chosen. It is self-clocking, so the burst's queue is bounded from the first sample of the run queue. Counting the slots anew every 50 ms replaces bookkeeping at each of the ways in which a slot ends |
 | The share alone, with streaming | One run with 6 cores stolen: the burst was streamed at 3,500 a second, took 17 s, and left 5.1 million mismatches. No admission makes 90 million merges fit |
-| **Stream beyond the share only with spare capacity** | Chosen as well. At 8 runnable threads per core the reflector offers the tenant segment instead. A fabric whose nodes have their own cores streams as before |
+| **Stream beyond the share only with spare capacity** | Chosen as well. At 12 runnable threads per core the reflector offers the tenant segment instead. A fabric whose nodes have their own cores streams as before |
 | Defer every burst again | `creation-burst.yaml` would then be late on a half idle machine |
 
-The threshold is twice that of saturation, because the 200 switches of `creation-burst.yaml` wake together, and briefly make a queue of 6 on 32 cores. The cost is a cliff: one sample defers 3 s of a burst, and those creations appear only after its end.
-With compilers on half of the cores, that happened to `creation-burst.yaml` after 0.12 s.
+The cost is a cliff: one sample of the run queue defers 3 s of a burst, and those creations appear only after its end.
 
 **`creation-burst.yaml` was limited by the slots, not by the cores.** Its 3 s copy had 12,607 late changes on 14 of 32 cores. A slot lasts for one pause of the feed, 168 ms, so four processes with 1,024 slots carried 24,000 of its 40,000 changes a second.
-A process now has 4,096 while its host is not saturated. `evacuation-collapse.yaml` on 3 cores of a busy machine, one run each, recovered in 8.6 s before these changes, and in 6.7 s with them.
+A process now has 4,096 while its host is not crowded. `evacuation-collapse.yaml` on 3 cores of a busy machine, one run each, recovered in 8.6 s before these changes, and in 6.7 s with them.
+
+### Results
+
+Single runs on 32 cores. The first thresholds were 4 threads per core for the shares and 8 for the streaming. **That was a wrong guess:** I expected 200 switches to make a queue of at most 6, and samples beside light other work reached 10 to 16.
+
+| thresholds | machine | `tenant-burst.yaml`: other tenants' moves, p50 / p99 / max ms | its `create_ms` p99 | `creation-burst.yaml`, late changes (`create_ms` p99) | its 3 s copy |
+|---|---|---|---|---|---|
+| 4 and 8 | nothing else | 97 / 920 / 1,292 | 10.1 s | 8 (763), 15,605 (2,152) | 14,848 (4,476), 10,416 (4,686) |
+| 12 | shared with builds and other labs | 190 / 2,877 / 3,317 | 12.9 s | 0 (444), 0 (464), 6,984 (1,635) | 0 (293), 16,267 (1,676), 4,466 (1,576) |
+
+The moves of the bursting tenant were left out of `move_ms` by a temporary patch. No run of `tenant-burst.yaml` had a final mismatch. **The chosen threshold has not run on a machine without other work.**
+The slowest moves come with the reconciliation after the burst, and wait between the reflectors. That phase does not depend on the thresholds, and was as much slower in the second row as the burst itself.
+
+In the one late run of `creation-burst.yaml` that was read, a reflector accepted routes 0.8 s after the other: each has one loop, for 120,000 routes and 8 million records a second.
+The first run of the second row had 106 final mismatches, 14 false detections and no late change, just after a full-size lab had ended. Its examples were not kept. A link that was falsely down during the final checkpoint would explain it, which is not verified.

@@ -46,3 +46,8 @@ Each changed `StallDetector.Measure` in `internal/link/bfd`, and ran once with 4
 | The same stalls only ask the peers for 150 ms, by `Requested` | 8,117 | 4.6 | Passes those seeds, and removes about a third of the additional load. On 4 CPUs it had 2,456 false detections, but 13 late moves against none |
 
 **Open.** No attempt ran at full size. The failure needs a whole machine, so CI has no test.
+
+## Release 0.4
+
+One run of the reference fabric on 32 cores, without other faults, stopped each process for up to 100 ms, a quarter of 20 s. The signals were at most 20 ms late. It had **no violation**: 1,683 false detections, 19.6 cores, and a move p99 of 349 ms.
+So pauses within the detection time are harmless. Longer ones, and steal time during a reflector's restart, were not run again.
