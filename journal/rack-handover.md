@@ -46,13 +46,13 @@ The other half repeated the checks of an attach, which a planned restart already
 | 2,000 ports, on 4 cores of a busy virtual machine | exit | from there to the first reply, with 0.1 s of `RestartSec` | longest gap |
 |---|---|---|---|
 | veth, before; four runs | 1.6 to 3.3 s | 3.5 to 6.0 s | 5.0 to 9.4 s |
-| veth, both changes; seven runs | 0.45 to 1.28 s | 0.37 to 0.46 s | 0.82, 1.02, 1.49, 1.63, 1.68, 1.70, 1.72 s |
+| veth, both changes; eight runs | 0.45 to 1.28 s | 0.37 to 0.46 s | 0.82, 1.02, 1.42, 1.49, 1.63, 1.68, 1.70, 1.72 s |
 | TAP devices in 2,000 namespaces, with the checks but no netfilter socket; two runs | 1.1 and 1.5 s | 0.83 and 0.96 s | 1.9 and 2.5 s |
 | the same without the checks; one run | 1.2 s | 0.52 s | 1.7 s |
 
 The two changes were not measured apart, but only the first can shorten the exit. A planned restart fell from 0.5 to 0.2 s, because the identity check no longer reads the link.
 
-**So the goal is met in 3 of 7 runs.** What remains is `synchronize_net` in the last close of each TAP descriptor: one expedited RCU grace period under the RTNL lock, so threads cannot overlap them.
+**So the goal is met in 4 of 8 runs.** What remains is `synchronize_net` in the last close of each TAP descriptor: one expedited RCU grace period under the RTNL lock, so threads cannot overlap them.
 A program that only closes such descriptors takes 0.35 to 0.67 ms for each here, and 0.03 to 0.07 ms to open one. It has not been measured on an idle or a physical machine.
 
 | way to avoid the close | why it was not built |
