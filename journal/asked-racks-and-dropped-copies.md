@@ -50,8 +50,8 @@ A link now stays new until it leaves the lowest rank: 0 of 40 streams. The alter
 
 | seed | kind |
 |---|---|
-| dense 530001983 (`open/reflector-serves-without-copy-of-restarted-peer`), 640001379, 646000653, 646004521 | [a rack denies a VM that has moved](indistinguishable-histories.md#a-rack-denies-a-vm-that-has-moved) to a rack without a link. The only record is from an old disk |
-| dense 640001472, 646001808; dense with routing 640100058 | [a deleted address whose rack has no witness](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness): the rack's switches are down or cut off, or its only link is down. For 640100058 that is read from the faults alone |
+| dense 530001983 (`open/reflector-serves-without-copy-of-restarted-peer`), 640001379, 646000653, 646004521, 648002132 | [a rack denies a VM that has moved](indistinguishable-histories.md#a-rack-denies-a-vm-that-has-moved) to a rack without a link. The only record is from an old disk |
+| dense 640001472, 646001808, 648002191; dense with routing 640100058 | [a deleted address whose rack has no witness](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness): the rack's switches are down or cut off, or its only link is down. In 648002191 and 640100058 a switch of the rack runs, and why it has no answer of its rack was not checked |
 
 The checker excuses the first kind if the disk is old, by item 7. It counts these seeds because the reflector restarts once more, with that same disk kept, before it has committed anything. The checker was left as it is.
 
@@ -90,8 +90,20 @@ Each cell has the seeds run, those with a wrong answer, and those with missed de
 
 The dense rate has not fallen: it consists of the two kinds above, which these fixes do not touch. Two builds in between had no wrong answer in 2,000 dense seeds from 642000000 and 644000000.
 
-The routed wrong answers, apart from 640100058, are drops for [a sender without a record](routing-isolation.md#a-sender-without-a-record). With `import: on_demand` that is frequent, 11 of 300 seeds, because every VM that moves in during an isolation is one.
+The routed wrong answers, apart from 640100058 and 640100215, are drops for [a sender without a record](routing-isolation.md#a-sender-without-a-record). With `import: on_demand` that was frequent, 11 of 300 seeds, because every VM that moved in during an isolation was one.
 A print at that check confirmed it for 7 of the 11; the others have the same drop reason.
+In 640100215 both reflectors lose their disks and the last switch with the networks is killed. The simulator restores the networks only at a reflector's start, so no switch routes for 8 s.
+
+At f7a91229, where a cut-off switch asks other switches for the sender, from 648000000:
+
+| distribution | seeds | wrong | late |
+|---|---|---|---|
+| `dense` | 2,200 | 2, in the table above | 60 (2.7%) |
+| `dense` with routing | 300 | 0 | 6 |
+| `on_demand` with routing | 150 | 1: 649300128, a routed drop at a cut-off switch | 2 |
+| default; with routing | 3,000; 250 | 0 | 0 |
+| `recovery`, `on_demand` | 500 each | 0 | 0, 1 |
+| each of the nine other focuses; `large` | 250; 20 | 0 | 5 in all; 0 |
 
 ## Mutants
 
