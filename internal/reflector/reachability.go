@@ -110,3 +110,13 @@ func (t *topology) listMissing(previous *wire.Adjacency, switches []fabric.Route
 	missing := fabric.SubtractSorted(known, switches)
 	return missing[:min(len(missing), wire.MaxListLength)]
 }
+
+// CanFlush implements recovery.Delegates.
+func (t *topology) CanFlush(reflector, edge fabric.RouterID) bool {
+	adjacency := t.GetAdjacency(reflector)
+	if adjacency == nil || !fabric.ContainsSorted(adjacency.Switches, edge) || fabric.ContainsSorted(adjacency.Lagging, edge) {
+		return false
+	}
+	n := t.reflector.findNeighbor(reflector)
+	return n != nil && n.hasWorkingSession() && n.session.status.IsServing && !n.session.isLagging
+}

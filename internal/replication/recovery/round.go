@@ -26,6 +26,8 @@ type round struct {
 	// scope is nil for the whole table. Its first reconciledCount tenant segments have no offer left.
 	scope           []fabric.VNI
 	reconciledCount int
+	// switchIndex is the position of the switch that a forwardedRound has last waited for.
+	switchIndex int
 }
 
 type roundKind uint8
@@ -115,7 +117,7 @@ func (t *Tracker) advanceRound(now fabric.Instant, r *round) bool {
 	case r.kind == ownRound:
 		return t.advanceOwnRound(r) && !t.lacksRequiredSwitch()
 	}
-	return !slices.ContainsFunc(t.switches, func(s *Source) bool { return !t.isFlushed(s, r) && !s.isSilent })
+	return !t.awaitsSwitch(r)
 }
 
 // isInterrupted reports whether the attempt of r no longer covers the reflectors of reachable.
@@ -229,7 +231,7 @@ func (t *Tracker) reportOmissions(now fabric.Instant, r *round) *wire.MarkerAck 
 		s.isOmitted, acknowledgement.IsPartial, acknowledgement.Wait = true, true, max(acknowledgement.Wait, skipAt.Sub(now))
 	}
 	for _, s := range t.switches {
-		if !t.isFlushed(s, r) {
+		if !t.isFlushed(s, r) && (s.isSilent || !t.isDelegated(s, r)) {
 			omit(s, now.Add(s.timing.wait))
 		}
 	}

@@ -39,6 +39,8 @@ type Tracker struct {
 	// meshWaitUntil is zero once the switches are asked. See DeferSwitches.
 	meshWaitUntil fabric.Instant
 	scopeState    ScopeState
+	// delegates may be nil.
+	delegates Delegates
 	// isMeshRequired is the last value of RequireMesh.
 	isMeshRequired bool
 	// isHeld is the last value of SetHeld, and areSwitchesRequired that of RequireSwitches.
