@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -40,6 +41,8 @@ const (
 	maxMergedCount = 8
 	// minPullCost is about the size of one bucket.
 	minPullCost = 64
+	// minRecordsPerDigest is well below the size of a bucket, so it limits only the request to a much smaller table.
+	minRecordsPerDigest = 8
 )
 
 type requestKind uint8
@@ -53,6 +56,14 @@ const (
 )
 
 func (p pull) isJoin() bool { return p.next == joinRequest || p.sent == joinRequest }
+
+// getDigestLimit returns a power of two. A peer with few records, such as a partial table, sends all of them for less than the digests of a large table cost.
+func (p pull) getDigestLimit() int {
+	if !p.hasOffer {
+		return wire.MaxDigestCount
+	}
+	return min(wire.MaxDigestCount, 1<<bits.Len32(p.offer.RecordCount/minRecordsPerDigest))
+}
 
 func (l *link) setPull(vni fabric.VNI, p pull) {
 	if l.pulls == nil {
@@ -154,7 +165,7 @@ func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
 	}
 	subscription := wire.Subscription{VNI: vni}
 	if start := len(batch.digests); p.next != joinRequest {
-		batch.digests = s.AppendDigests(batch.digests, wire.MaxDigestCount)
+		batch.digests = s.AppendDigests(batch.digests, p.getDigestLimit())
 		if len(batch.digests) == start && l.isFeed {
 			// Without a digest the request is a join, which a recovering reflector does not answer.
 			batch.digests = append(batch.digests, 0)
