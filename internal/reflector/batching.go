@@ -15,6 +15,10 @@ const (
 	inputDelay        = 5 * time.Millisecond
 	// maxPauseFactor bounds that growth. The longest pause is then a sixth of the deadline of a move.
 	maxPauseFactor = 4
+	// The pauses grow only for contentionLifetime after a sample of contendedDepth runnable threads per core. They shorten the run
+	// queue, so a shorter lifetime would end them while they are needed.
+	contendedDepth                               = 2
+	contentionLifetime, contentionSampleInterval = 8 * time.Second, 250 * time.Millisecond
 )
 
 // GetInputDelay implements node.InputBatcher.
@@ -26,8 +30,21 @@ func (r *Reflector) GetInputDelay(now fabric.Instant) node.InputDelay {
 	return node.InputDelay{Duration: inputDelay, IsTotal: true}
 }
 
-// extendPause returns what changeRate changes a second add to the pause of a feed.
-func extendPause(pause time.Duration, changeRate int) time.Duration {
+// contention tells whether the host has lately lacked cores. With idle ones, longer pauses would only delay the moves.
+type contention struct{ sampledAt, contendedUntil fabric.Instant }
+
+// extendPause returns what the rate of changes adds to the pause of a feed.
+func (f *feed) extendPause(now fabric.Instant, pause time.Duration) time.Duration {
+	c, host, changeRate := &f.contention, f.reflector.stall.Host, f.reflector.server.GetChangeRate(now)
+	if changeRate > batchedChangeRate && host != nil && now.Sub(c.sampledAt) >= contentionSampleInterval {
+		c.sampledAt = now
+		if host.GetRunQueueDepth(now) >= contendedDepth {
+			c.contendedUntil = now.Add(contentionLifetime)
+		}
+	}
+	if now >= c.contendedUntil {
+		return 0
+	}
 	return pause * time.Duration(min(max(changeRate, batchedChangeRate), maxPauseFactor*batchedChangeRate)-batchedChangeRate) / batchedChangeRate
 }
 

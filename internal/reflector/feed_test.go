@@ -7,6 +7,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
 
@@ -44,6 +45,24 @@ func TestStandbyFeedWaitsLongestInAHealthyFabric(t *testing.T) {
 	} {
 		if count := countStandbyBatches(test.adjacency); count < test.minCount || count > test.maxCount {
 			t.Errorf("%s: %d batches, expected %d to %d", name, count, test.minCount, test.maxCount)
+		}
+	}
+}
+
+func TestPausesGrowWithTheRateOnlyOnAContendedHost(t *testing.T) {
+	for _, host := range []node.Host{nil, busyHost{}} {
+		f := newFixture(t)
+		f.reflector.stall.Host = host
+		for sequence := range 100 {
+			update := newUpdate()
+			for index := range 60 {
+				update.Records = append(update.Records, newAddress(1, index, 1, fabric.Sequence(sequence+1)))
+			}
+			f.first.Send(update)
+			f.RunFor(10 * time.Millisecond)
+		}
+		if extension := f.reflector.feed.extendPause(f.Now, time.Millisecond); (extension > 0) != (host != nil) {
+			t.Errorf("6,000 changes a second on the host %#v extend a pause of 1 ms by %v", host, extension)
 		}
 	}
 }
