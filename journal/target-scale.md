@@ -67,6 +67,11 @@ So the machines explain at least part of the difference, and a regression is nei
 
 All runs of this entry took about 710 core-hours.
 
+## The second question
+
+One reflector's fan-out can be measured alone, but not what stalls it when 47 others and 375 switches all have bulk work for it. **With one reflector per site and `import: on_demand`, which steps of the loop outlast a detection time,
+and do the tables that are wrong at the end heal?** The smallest cluster is one machine per site, and five more for the fullest sites. A build that samples the loop's stack after 100 ms without an `Advance` answers the first half.
+
 ## What breaks when the dimensions grow together
 
 1. **Sessions times changes, on one thread.** A reflector with 94 switch sessions merges 250,000 addresses/s. With 375 it merges 45,000, misses its BFD deadlines, and each closed session then costs a whole attachment table and a synchronization.

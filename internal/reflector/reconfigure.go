@@ -7,7 +7,6 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/replication/table"
 )
 
 // Reconfigure replaces the settings by a result of config.Reflector.MergeReloadable. It closes only the
@@ -99,14 +98,15 @@ func (p *peer) grantRacks() {
 	if slices.Equal(p.replica.Racks.List(), p.requestedRacks) && !p.isRackSegmentsPending {
 		return
 	}
-	p.replica.Racks = table.RackSet{}
+	var granted []fabric.RackID
 	for _, rack := range p.requestedRacks {
 		if len(p.listForbiddenRacks([]fabric.RackID{rack})) == 0 {
-			p.replica.Racks.Add(rack)
+			granted = append(granted, rack)
 		} else {
 			p.reflector.logger.Warn("rack is not among the racks of the switch", "switch", p.id, "rack", rack)
 		}
 	}
+	p.replica.SetRacks(granted...)
 	if p.isRackSegmentsPending = len(p.replica.Racks.List()) < len(p.requestedRacks); p.replica.IsServed() {
 		p.SendRackSegments()
 	}

@@ -15,7 +15,9 @@ import (
 // ignoredFields holds the product's fields that affect no later output under the hosts' parameters: counters,
 // buffers, caches and rate limits. The hosts mark theirs with the tag `explore:"-"`.
 var ignoredFields = map[string][]string{
-	"Server":            {"Counters", "chunk", "output", "receipts", "sortedVNIs"},
+	"Server":            {"Counters", "chunk", "output", "receipts", "sortedVNIs", "recipients"},
+	"logChunk":          {"recipients"},
+	"stream":            {"markedFrom"},
 	"ServerConfig":      {"Observer"},
 	"unverifiedRecords": {"reviewedAt"},
 	"suspicion":         {"askedAt"},
@@ -24,7 +26,7 @@ var ignoredFields = map[string][]string{
 	"BarrierState":      {"confirmedAt"},
 	"absence":           {"timing"},
 	"marker":            {"acknowledgedAt"},
-	"round":             {"openedAt"},
+	"round":             {"openedAt", "switchIndex"},
 	"attempt":           {"startedAt"},
 	"Tracker":           {"omissions"},
 	"Client":            {"chunk"},

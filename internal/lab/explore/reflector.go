@@ -108,8 +108,8 @@ func (h *reflectorHost) CloseSessions(fabric.Instant) {
 
 func (h *reflectorHost) openSession(peer nodeIndex) {
 	if !peer.isReflector() {
-		h.peers[peer].Racks.Add(peer.getRack())
-		h.peers[peer].ImportsAll = h.cache.configuration.importsAll(peer)
+		h.peers[peer].SetRacks(peer.getRack())
+		h.peers[peer].SetImportsAll(h.cache.configuration.importsAll(peer))
 	}
 	h.open[peer] = &reflectorSession{transport: transport{h.process, peer}, host: h}
 	h.peers[peer].OpenSession(h.open[peer])

@@ -26,7 +26,7 @@ const (
 // changeLog holds a Server's latest changes, those in [first, count). Every peer has a cursor into it.
 type changeLog struct {
 	// chunks starts with the one that holds first.
-	chunks       []*[logChunkSize]change
+	chunks       []*logChunk
 	first, count uint64
 	// firstChunk is the number of chunks that have been dropped.
 	firstChunk uint64
@@ -35,6 +35,12 @@ type changeLog struct {
 	longReplays           fabric.TokenBucket
 	// rate counts the changes that switches are sent.
 	rate node.RateMeter
+}
+
+type logChunk struct {
+	changes [logChunkSize]change
+	// recipients has one bit per change for each Peer.slot. It may be shorter.
+	recipients []uint64
 }
 
 type change struct {
@@ -51,17 +57,26 @@ type change struct {
 	isMeshOnly bool
 	// mayAddRack is false if another live address of the tenant segment is known to be in the rack.
 	mayAddRack bool
-	// isInSomeFilter means that Server.filteredKeys had the address when it changed.
-	isInSomeFilter bool
-	appliedAt      fabric.Timestamp
-	digestDelta    uint64
+	// filterGroups is what Server.filteredKeys had of the address when it changed.
+	filterGroups slotGroups
+	appliedAt    fabric.Timestamp
+	digestDelta  uint64
 	// previousCount is the tenant segment's changeCount before this change.
 	previousCount uint64
 }
 
-func (l *changeLog) get(index uint64) *change {
-	return &l.chunks[index/logChunkSize-l.firstChunk][index%logChunkSize]
+func (entry *change) getVNI() fabric.VNI {
+	if entry.binding != nil {
+		return entry.binding.VNI
+	}
+	return entry.address.VNI
 }
+
+func (l *changeLog) getChunk(index uint64) *logChunk {
+	return l.chunks[index/logChunkSize-l.firstChunk]
+}
+
+func (l *changeLog) get(index uint64) *change { return &l.getChunk(index).changes[index%logChunkSize] }
 
 // getRecentStart returns the index of the first of the latest LogSize changes.
 func (s *Server) getRecentStart() uint64 {
@@ -114,7 +129,7 @@ func (s *Server) trimLog(now fabric.Timestamp) {
 
 func (l *changeLog) add(s *serverSegment, added change) {
 	if l.count/logChunkSize-l.firstChunk == uint64(len(l.chunks)) {
-		l.chunks = append(l.chunks, new([logChunkSize]change))
+		l.chunks = append(l.chunks, new(logChunk))
 	}
 	added.ordinal, added.previousCount = s.ordinal, s.changeCount
 	*l.get(l.count) = added

@@ -96,7 +96,8 @@ type Server struct {
 	hasWaitingJoins bool
 	urgent          []*Table
 	vacancies       vacancies
-	filteredKeys    keyCounts
+	filteredKeys    filteredKeys
+	recipients      recipientIndex
 	chunk           chunk
 	output          changeBatch
 	receipts        wire.Receipts

@@ -20,37 +20,64 @@ func hashMACKey(vni fabric.VNI, mac fabric.MAC) keyHash {
 
 func hashIPKey(vni fabric.VNI, ip fabric.IPv4) keyHash { return hashMACKey(vni, 1<<48|fabric.MAC(ip)) }
 
-// keyCounts holds a positive count for each of its keys.
-type keyCounts map[keyHash]uint32
+// slotGroups has one bit for all values of Peer.slot with the same remainder.
+type slotGroups uint16
 
-func (counts keyCounts) contains(record *fabric.Address) bool {
-	return len(counts) > 0 && (counts[hashMACKey(record.VNI, record.MAC)] > 0 || record.IP != 0 && counts[hashIPKey(record.VNI, record.IP)] > 0)
+func getSlotGroup(slot uint32) slotGroups { return 1 << (slot % 16) }
+
+// getSlots returns one word of a bitSet of all slots of the groups.
+func (groups slotGroups) getSlots() uint64 { return uint64(groups) * 0x0001_0001_0001_0001 }
+
+// keyHolders describes the filters that have one key. groups may also have former ones.
+type keyHolders struct {
+	count  uint16
+	groups slotGroups
 }
 
-// keyFilter holds the keys of one such import. Server.filteredKeys counts the filters that have each key, so that most changes
-// cost one lookup, and not a cache miss per switch. A key that enters a filter later is followed by an answer.
-type keyFilter struct{ keys keyCounts }
+// filteredKeys is the union of all filters, so that most changes cost one lookup, and not a cache miss per switch.
+type filteredKeys map[keyHash]keyHolders
 
-func (s *Server) addFilteredKey(filter *keyFilter, key keyHash) {
-	if filter.keys[key] == 0 {
-		filter.keys[key] = 1
-		s.filteredKeys[key]++
+// findGroups returns the groups of the switches whose filters may have record.
+func (keys filteredKeys) findGroups(record *fabric.Address) slotGroups {
+	if len(keys) == 0 {
+		return 0
+	}
+	groups := keys[hashMACKey(record.VNI, record.MAC)].groups
+	if record.IP != 0 {
+		groups |= keys[hashIPKey(record.VNI, record.IP)].groups
+	}
+	return groups
+}
+
+// keyFilter holds the keys of one such import. A key that enters a filter after its change is followed by an answer.
+type keyFilter struct{ keys map[keyHash]bool }
+
+func (filter *keyFilter) contains(record *fabric.Address) bool {
+	return filter.keys[hashMACKey(record.VNI, record.MAC)] || record.IP != 0 && filter.keys[hashIPKey(record.VNI, record.IP)]
+}
+
+func (partial *partialSession) addKey(filter *keyFilter, key keyHash) {
+	if p := partial.peer; !filter.keys[key] {
+		holders := p.server.filteredKeys[key]
+		filter.keys[key], p.server.filteredKeys[key] = true, keyHolders{holders.count + 1, holders.groups | getSlotGroup(p.slot)}
 	}
 }
 
 // deleteFilter makes the switch get every change of vni.
 func (partial *partialSession) deleteFilter(vni fabric.VNI) {
-	filter, counts := partial.filters.Get(vni), partial.peer.server.filteredKeys
+	filter, union := partial.filters.Get(vni), partial.peer.server.filteredKeys
 	if filter == nil {
 		return
 	}
 	for key := range filter.keys {
-		counts[key]--
-		if counts[key] == 0 {
-			delete(counts, key)
+		if holders := union[key]; holders.count > 1 {
+			union[key] = keyHolders{holders.count - 1, holders.groups}
+		} else {
+			delete(union, key)
 		}
 	}
 	partial.filters.Delete(vni)
+	partial.peer.stream.recordFilter(vni, false)
 }
 
 // deleteFilters precedes the end of the session.
@@ -66,29 +93,30 @@ func (partial *partialSession) resetFilter(vni fabric.VNI) {
 		return
 	}
 	partial.deleteFilter(vni)
-	partial.filters.Set(vni, &keyFilter{keyCounts{}})
+	partial.filters.Set(vni, &keyFilter{map[keyHash]bool{}})
+	partial.peer.stream.recordFilter(vni, true)
 	if partial.peer.server.filteredKeys == nil {
-		partial.peer.server.filteredKeys = keyCounts{}
+		partial.peer.server.filteredKeys = filteredKeys{}
 	}
 }
 
 // addToFilter follows a request for keys, or its answer found. It deletes an oversized filter.
 func (partial *partialSession) addToFilter(keys *wire.Keys, found *foundRecords) {
-	s, vni, filter := partial.peer.server, keys.VNI, partial.filters.Get(keys.VNI)
+	vni, filter := keys.VNI, partial.filters.Get(keys.VNI)
 	if filter == nil {
 		return
 	}
 	for _, mac := range keys.MACs {
-		s.addFilteredKey(filter, hashMACKey(vni, mac))
+		partial.addKey(filter, hashMACKey(vni, mac))
 	}
 	for _, ip := range keys.IPs {
-		s.addFilteredKey(filter, hashIPKey(vni, ip.ToIPv4()))
+		partial.addKey(filter, hashIPKey(vni, ip.ToIPv4()))
 	}
 	for _, records := range [...][]fabric.Address{found.addresses, found.owners} {
 		for index := range records {
-			s.addFilteredKey(filter, hashMACKey(vni, records[index].MAC))
+			partial.addKey(filter, hashMACKey(vni, records[index].MAC))
 			if partial.peer.Racks.Contains(records[index].Rack) {
-				s.addFilteredKey(filter, hashIPKey(vni, records[index].IP))
+				partial.addKey(filter, hashIPKey(vni, records[index].IP))
 			}
 		}
 	}
@@ -97,11 +125,13 @@ func (partial *partialSession) addToFilter(keys *wire.Keys, found *foundRecords)
 	}
 }
 
+func (entry *change) passesEveryFilter() bool { return entry.binding != nil || entry.mayAddRack }
+
 // isFilteredOut reports whether the switch, which subscribes to the tenant segment of entry, does not need it.
 func (partial *partialSession) isFilteredOut(entry *change) bool {
-	if partial.filters.Count() == 0 || entry.binding != nil || entry.mayAddRack {
+	if partial.filters.Count() == 0 || entry.passesEveryFilter() {
 		return false
 	}
 	filter := partial.filters.Get(entry.address.VNI)
-	return filter != nil && !partial.peer.Racks.Contains(entry.address.Rack) && (!entry.isInSomeFilter || !filter.keys.contains(&entry.address))
+	return filter != nil && !partial.peer.Racks.Contains(entry.address.Rack) && (entry.filterGroups&getSlotGroup(partial.peer.slot) == 0 || !filter.contains(&entry.address))
 }

@@ -32,6 +32,7 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 	added.appliedAt = s.host.ReadClock(now)
 	s.trimLog(added.appliedAt)
 	s.log.add(segment, added)
+	s.recipients.markRecipients(&s.log)
 	return true
 }
 
@@ -62,7 +63,7 @@ func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record
 	}
 	isNew := previous == fabric.NoRack && (isBulk || !record.IsWithdrawn())
 	added := change{address: *record, origin: origin, serial: number, digestDelta: segment.GetDigest() - digest, mayAddRack: segment.MayBeAloneInRack(record)}
-	added.isInSomeFilter = s.filteredKeys.contains(record)
+	added.filterGroups = s.filteredKeys.findGroups(record)
 	if s.recordChange(now, segment, added, record.Rack, isNew, isBulk) {
 		s.applied.Add(now, record)
 	}

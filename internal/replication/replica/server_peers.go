@@ -22,7 +22,7 @@ type Session interface {
 // Peer is a configured reflector or switch.
 type Peer struct {
 	link
-	// Racks and ImportsAll select the changes that a switch gets without a subscription.
+	// Racks and ImportsAll select the changes that a switch gets without a subscription. Only their setters change them.
 	Racks      table.RackSet
 	ImportsAll bool
 	// NeedsRelays means that a reflector has no session with some origin of changes, so its relays do not wait.
@@ -32,6 +32,8 @@ type Peer struct {
 	server      *Server
 	source      *recovery.Source
 	isReflector bool
+	// slot identifies a switch in Server.recipients.
+	slot uint32
 	// startedAt is an instant at or after the peer's start.
 	startedAt fabric.Instant
 	// storedAt and hasHeardSwitches are from a reflector's last Progress.
@@ -74,23 +76,6 @@ func newPeerSession(p *Peer) peerSession {
 	return peerSession{stream: stream{peer: p}, relays: relays{peer: p}, partial: partialSession{peer: p}}
 }
 
-type bitSet []uint64
-
-func (set bitSet) contains(index uint32) bool {
-	return int(index/64) < len(set) && set[index/64]>>(index%64)&1 != 0
-}
-
-func (set *bitSet) add(index uint32) {
-	*set = append(*set, make([]uint64, max(0, int(index/64)+1-len(*set)))...)
-	(*set)[index/64] |= 1 << (index % 64)
-}
-
-func (set bitSet) remove(index uint32) {
-	if int(index/64) < len(set) {
-		set[index/64] &^= 1 << (index % 64)
-	}
-}
-
 // AddPeer adds a peer without a session.
 func (s *Server) AddPeer(now fabric.Instant, id fabric.RouterID, isReflector bool) *Peer {
 	p := &Peer{link: link{isCopySource: !isReflector}, id: id, server: s, isReflector: isReflector}
@@ -98,6 +83,8 @@ func (s *Server) AddPeer(now fabric.Instant, id fabric.RouterID, isReflector boo
 	p.owner, p.parameters, p.source = p, s.config.Parameters, s.Tracker.AddSource(now, id, isReflector, p)
 	if s.peers = append(s.peers, p); isReflector {
 		s.reflectors = append(s.reflectors, p)
+	} else {
+		p.slot = s.recipients.allocateSlot()
 	}
 	return p
 }
@@ -109,6 +96,9 @@ func (p *Peer) Remove(now fabric.Instant) {
 	if slices.Contains(s.reflectors, p) {
 		s.retention.tableLostAt = now
 		s.unlogged.removedOriginCount = max(s.unlogged.removedOriginCount, p.unlogged.count)
+	} else if slices.Contains(s.peers, p) {
+		p.SetImportsAll(false)
+		s.recipients.used.remove(p.slot)
 	}
 	isRemoved := func(other *Peer) bool { return other == p }
 	s.peers, s.reflectors = slices.DeleteFunc(s.peers, isRemoved), slices.DeleteFunc(s.reflectors, isRemoved)
@@ -125,11 +115,13 @@ func (p *Peer) OpenSession(session Session) {
 // CloseSession keeps the cursor into a reflector's log, and its unmerged offers.
 func (p *Peer) CloseSession(now fabric.Instant) {
 	p.partial.deleteFilters()
+	p.stream.unsubscribeAll()
+	p.SetRacks()
 	if p.closeSession(); !p.isReflector {
 		// A switch offers again in its next session.
 		p.pulls, p.queue, p.urgentQueue = nil, nil, nil
 	}
-	p.peerSession, p.Racks, p.NeedsRelays, p.server.hasRequests = newPeerSession(p), table.RackSet{}, false, true
+	p.peerSession, p.NeedsRelays, p.server.hasRequests = newPeerSession(p), false, true
 	p.server.Tracker.CloseSession(now, p.source)
 }
 
@@ -199,7 +191,7 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 	switch message := message.(type) {
 	case *wire.Follow:
 		for _, vni := range message.VNIs {
-			p.subscriptions.add(p.server.getOrCreate(vni).ordinal)
+			p.stream.subscribe(vni)
 		}
 		return true, nil
 	case *wire.Introduction:
@@ -249,7 +241,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		p.receiveBindings(now, message)
 	case *wire.Subscribe:
 		for index := 0; !p.isReflector && index < len(message.Subscriptions); index++ {
-			p.subscriptions.add(s.getOrCreate(message.Subscriptions[index].VNI).ordinal)
+			p.stream.subscribe(message.Subscriptions[index].VNI)
 		}
 		s.hasWaitingJoins = s.hasWaitingJoins || !p.isReflector && !p.readiness.IsComplete
 		return p.addTransfers(p.partial.queueFills(now, message.Subscriptions))
@@ -257,7 +249,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		for _, vni := range message.VNIs {
 			p.partial.deleteFilter(vni)
 			if segment := s.segments.Get(vni); segment != nil {
-				p.subscriptions.remove(segment.ordinal)
+				p.stream.unsubscribe(segment)
 			}
 		}
 	case *wire.Offer:

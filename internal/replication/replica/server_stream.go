@@ -15,6 +15,8 @@ type stream struct {
 	index, eagerIndex uint64
 	// A change below replayEnd is sent only if it is current: the peer may have collected its tombstone.
 	replayEnd uint64
+	// From markedFrom on, the log has a mark on each change that is eager for a switch.
+	markedFrom uint64
 	// offeredCount is that of wire.Cursor. pendingSince is when it was first found behind, or zero.
 	offeredCount uint64
 	pendingSince fabric.Instant
@@ -58,7 +60,7 @@ func (p *Peer) CountUnsent() int {
 		return 0
 	}
 	log, st := &p.server.log, &p.stream
-	for p.stream.validateCursor(); st.eagerIndex < log.count && !p.stream.isEager(log.get(st.eagerIndex)); {
+	for p.stream.validateCursor(); st.skipUnmarked() && !p.stream.isEager(log.get(st.eagerIndex)); {
 		st.eagerIndex++
 	}
 	if !p.isReflector {
@@ -191,7 +193,7 @@ func (stream *stream) sendEagerChanges() (hasSent bool) {
 	p := stream.peer
 	s := p.server
 	isNumbered := p.isReflector && len(s.reflectors) > 1 && stream.eagerIndex >= stream.replayEnd
-	for s.output.reset(); stream.eagerIndex < s.log.count; stream.eagerIndex++ {
+	for s.output.reset(); stream.skipUnmarked(); stream.eagerIndex++ {
 		if entry := s.log.get(stream.eagerIndex); stream.isEager(entry) && stream.isSendable(stream.eagerIndex, entry) {
 			s.output.add(entry)
 		}

@@ -360,7 +360,7 @@ func TestRackDenialCountsOnlyFromASwitchOfThatRack(t *testing.T) {
 	for _, hasRack := range []bool{false, true} {
 		f, records := newServingFixture(t), newOldRecords()
 		if hasRack {
-			f.client.peer.Racks.Add(records.Addresses[0].Rack)
+			f.client.peer.SetRacks(records.Addresses[0].Rack)
 		}
 		f.send(f.client, &wire.UnverifiedRecords{Origin: wire.Origin{Held: fabric.Span{End: oldClaim}}, Records: records})
 		f.send(f.client, &wire.RackDenial{Records: wire.Records{Addresses: records.Addresses}})
@@ -380,7 +380,7 @@ func TestInquiryIsRepeatedForASourceThatHasLostItsSession(t *testing.T) {
 	}
 	f.client.history = newHistory(testWatermark + 1)
 	f.connect(f.client, 1)
-	f.client.peer.Racks.Add(1)
+	f.client.peer.SetRacks(1)
 	f.runFor(2 * inquiryTime)
 	f.requireOutcome(outcome{})
 }
