@@ -15,7 +15,7 @@ import (
 // ignoredFields holds the product's fields that affect no later output under the hosts' parameters: counters,
 // buffers, caches and rate limits. The hosts mark theirs with the tag `explore:"-"`.
 var ignoredFields = map[string][]string{
-	"Server":            {"Counters", "chunk", "output", "receipts", "sortedVNIs", "recipients"},
+	"Server":            {"Counters", "chunk", "output", "receipts", "sortedVNIs", "recipients", "offerCost"},
 	"logChunk":          {"recipients"},
 	"stream":            {"markedFrom"},
 	"ServerConfig":      {"Observer"},

@@ -83,7 +83,7 @@ func (s *Server) getRecentStart() uint64 {
 	return s.log.count - min(s.log.count-s.log.first, uint64(s.config.Parameters.LogSize))
 }
 
-// getOldestCursor returns the lowest index from which the peer may be sent changes. A reflector is owed every change, and
+// getOldestCursor returns the lowest index from which a new session may continue. A reflector is owed every change, and
 // each is looked up in a replay, so one of more than LogSize would stall the loop past a detection time.
 func (stream *stream) getOldestCursor() uint64 {
 	p := stream.peer

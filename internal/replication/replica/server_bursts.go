@@ -130,10 +130,15 @@ func (s *Server) SetSlack(slack time.Duration) { s.unlogged.slack = slack }
 
 // getBurstSlack returns zero unless the latest burst is of the whole fabric, and the host is overloaded.
 func (s *Server) getBurstSlack() time.Duration {
-	if u := &s.unlogged; u.overloadedAt != 0 && u.overloadedAt >= u.startedAt {
+	if u := &s.unlogged; u.isFabricWide() {
 		return burstSlackFactor * u.slack
 	}
 	return 0
+}
+
+// isFabricWide reports whether the latest burst is of the whole fabric.
+func (u *unloggedChanges) isFabricWide() bool {
+	return u.overloadedAt != 0 && u.overloadedAt >= u.startedAt
 }
 
 func (s *Server) isInBurst(now fabric.Instant) bool {

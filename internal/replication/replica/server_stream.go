@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -39,7 +40,7 @@ func (stream *stream) startStream(now fabric.Instant, cursor wire.Cursor) {
 
 // validateCursor turns the changes that the log has lost into an offer of every tenant segment.
 func (stream *stream) validateCursor() {
-	if s := stream.peer.server; stream.index < stream.getOldestCursor() {
+	if s := stream.peer.server; stream.index < s.log.first {
 		s.Counters.Overflows++
 		stream.index, stream.eagerIndex, stream.offeredCount = s.log.count, s.log.count, 0
 	}
@@ -105,8 +106,9 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 		quietTime, maxDelay = 4*quietTime, 2*maxDelay
 	}
 	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.pendingSince) >= maxDelay
-	// A peer that the log has passed is offered everything at once, unless a burst that overloads the host goes on.
-	isRepairDue := st.offeredCount == 0 && (s.getBurstSlack() == 0 || !s.isInBurst(now))
+	// A peer that the log has passed is offered everything at once, unless a burst of the whole fabric goes on. It is slow
+	// already, and would be passed again during the repair.
+	isRepairDue := st.offeredCount == 0 && !(s.unlogged.isFabricWide() && s.isInBurst(now))
 	if p.isReflector && !isRepairDue && now.Sub(st.pendingSince) < maxDelay && (!isDue || p.relays.postponeOffers()) {
 		p.stream.flushWithoutOffers()
 	} else if p.stream.isOfferPremature() {
@@ -250,6 +252,26 @@ func (s *Server) isCurrent(entry *change) bool {
 	return current == *entry.binding
 }
 
+// listImports yields the tenant segments that the peer holds, by ordinal.
+func (stream *stream) listImports() iter.Seq[*serverSegment] {
+	return func(yield func(*serverSegment) bool) {
+		p := stream.peer
+		if !p.isReflector && !p.ImportsAll {
+			p.subscriptions.listMembers()(func(ordinal uint32) bool { return yield(p.server.byOrdinal[ordinal]) })
+			return
+		}
+		for _, segment := range p.server.byOrdinal {
+			if segment != nil && (!segment.IsEmpty() || p.subscriptions.contains(segment.ordinal)) && !yield(segment) {
+				return
+			}
+		}
+	}
+}
+
+// HasSpentOfferBudget reports whether further calls of SendChanges should wait for the next Advance. When a burst
+// ends, the offers of all peers are due at once, and would stall the loop past a detection time.
+func (s *Server) HasSpentOfferBudget() bool { return s.offerCost >= s.config.Parameters.OfferBudget }
+
 // sendOffers offers the tenant segments whose last unlogged change is at most endCount. It also offers a switch its
 // empty ones, so that it finds what this table lacks.
 func (stream *stream) sendOffers(endCount uint64) {
@@ -257,12 +279,10 @@ func (stream *stream) sendOffers(endCount uint64) {
 	s := p.server
 	var offer wire.Offer
 	hasReceipts := p.isReflector && p.relays.countMissingChanges() == 0
-	for ordinal, segment := range s.byOrdinal {
-		isImported := p.subscriptions.contains(uint32(ordinal)) || (p.isReflector || p.ImportsAll) && segment != nil && !segment.IsEmpty()
-		if hasReceipts && isImported {
-			isImported = segment.unnumberedCount > stream.offeredCount
-		}
-		if isImported && (stream.offeredCount == 0 || segment.unloggedCount > stream.offeredCount) && segment.unloggedCount <= endCount {
+	for segment := range stream.listImports() {
+		s.offerCost++
+		isCovered := hasReceipts && segment.unnumberedCount <= stream.offeredCount
+		if !isCovered && (stream.offeredCount == 0 || segment.unloggedCount > stream.offeredCount) && segment.unloggedCount <= endCount {
 			offer.Segments = append(offer.Segments, segment.summarize())
 		}
 	}
