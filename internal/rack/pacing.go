@@ -17,6 +17,8 @@ const (
 	overdueShare = 64
 	// With one unit of budget per vmsPerBudgetUnit VMs, a saturated host announces them all in about 50 s.
 	vmsPerBudgetUnit = 56
+	// A rack with fullRackFactor times the mean backlog of the others has a turn in every step.
+	fullRackFactor = 4
 )
 
 // pacer is the congestion control of bulk announcing: additive increase, multiplicative decrease.
@@ -58,6 +60,31 @@ func (announcer *announcer) getCongestedBudget(now fabric.Instant) int {
 		vmCount += len(announcer.host.racks[index].vms.entries)
 	}
 	return min(max(minStepBudget, vmCount/vmsPerBudgetUnit), maxStepBudget)
+}
+
+// runBulkTimers is one turn of rack, and returns its cost.
+func (announcer *announcer) runBulkTimers(now fabric.Instant, rack *rack, budget int) (cost int) {
+	for cost < min(rackStepBudget, budget) && rack.bulk.getDeadline() <= now {
+		cost += announcer.runTimer(now, rack, rack.bulk.pop())
+	}
+	return cost
+}
+
+// serveFullestRack returns nil if no backlog stands out. A turn is bounded, so with equal turns a large rack would only begin
+// when the others end, and then be slow alone.
+func (announcer *announcer) serveFullestRack(now fabric.Instant, budget int) (cost int, fullest *rack) {
+	racks, timerCount := announcer.host.racks, 0
+	fullest = &racks[0]
+	for index := range racks {
+		timerCount += len(racks[index].bulk)
+		if len(racks[index].bulk) > len(fullest.bulk) {
+			fullest = &racks[index]
+		}
+	}
+	if otherCount := timerCount - len(fullest.bulk); otherCount == 0 || len(fullest.bulk)*(len(racks)-1) < fullRackFactor*otherCount {
+		return 0, nil
+	}
+	return announcer.runBulkTimers(now, fullest, budget), fullest
 }
 
 // hasBacklog reports whether changes wait for the fabric. They go before announcements that only repeat.
