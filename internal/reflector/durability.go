@@ -18,6 +18,9 @@ func (p *peer) GetReplica() *replica.Peer { return p.replica }
 // GetSessionStatus implements durability.Session.
 func (p *peer) GetSessionStatus() durability.SessionStatus {
 	status := durability.SessionStatus{IsReflector: p.neighbor != nil, IsClosed: p.isClosed, IsSuspended: p.isAbsent, IsLocal: p.isLocal()}
+	if p.neighbor != nil {
+		status.RoundTrip = p.neighbor.roundTrip
+	}
 	if p.status.IsDiskFailing {
 		status.DiskFailedAt = p.diskFailedAt
 	}

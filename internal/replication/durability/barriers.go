@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	maxClaims  = 1 << 16
 	// maxRepeatedRefusals bounds the refusals of a group beyond one per reflector.
 	maxRepeatedRefusals = 16
+	// maxOverdueCount requests span over a minute of timeouts.
+	maxOverdueCount = 8
+	// nearRoundTripMargin is about one commit interval, below which the choice of a replica gains little.
+	nearRoundTripMargin = 50 * time.Millisecond
 )
 
 // Disk tells which changes are durable. A Writer is one.
@@ -44,6 +49,8 @@ type SessionStatus struct {
 	IsReflector, IsClosed, IsSuspended bool
 	// IsLocal means that the peer is in this reflector's site.
 	IsLocal bool
+	// RoundTrip is that to a reflector, or zero if it is unknown.
+	RoundTrip time.Duration
 	// DiskFailedAt is since when a reflector cannot commit, or zero.
 	DiskFailedAt fabric.Instant
 }
@@ -105,8 +112,15 @@ type group[S Session] struct {
 	attemptCount int
 	refusalCount int
 	// asked holds the reflectors that have been asked since each candidate last was.
-	asked        []S
+	asked []S
+	// overdue holds the latest unanswered requests before the one of replicaID. While every replica falls further behind, only they are answered.
+	overdue      []request[S]
 	isReplicated bool
+}
+
+type request[S Session] struct {
+	replica S
+	id      uint64
 }
 
 // AddClaim follows a route that the next Barrier is about.
@@ -145,6 +159,8 @@ func (b *Barriers[S]) ReceiveAcknowledgement(now fabric.Instant, p S, ack *wire.
 			if g.isReplicated = !ack.IsRefused; ack.IsRefused {
 				g.replicaID, g.refusalCount = 0, g.refusalCount+1
 			}
+		} else if !ack.IsRefused && slices.Contains(g.overdue, request[S]{p, ack.ID}) {
+			g.isReplicated, g.replicaID = true, 0
 		}
 	}
 }
@@ -222,8 +238,26 @@ func (b *Barriers[S]) acknowledge(now fabric.Instant, w waiter[S]) {
 	w.peer.Send(&wire.BarrierAck{ID: w.id})
 }
 
+// sortByDistance moves the reflectors to the front that are about as near as the nearest, and otherwise keeps the order.
+// ClaimWindow permits one window per round trip, so a distant replica limits the rate of acknowledgements.
+func sortByDistance[S Session](reflectors []S) []S {
+	shortest := tuning.MaxRoundTrip
+	for _, p := range reflectors {
+		shortest = min(shortest, cmp.Or(p.GetSessionStatus().RoundTrip, shortest))
+	}
+	var near, distant []S
+	for _, p := range reflectors {
+		if p.GetSessionStatus().RoundTrip <= shortest+nearRoundTripMargin {
+			near = append(near, p)
+		} else {
+			distant = append(distant, p)
+		}
+	}
+	return append(near, distant...)
+}
+
 // replicate asks a reflector to store g's routes, unless one has been asked recently or is working
-// through earlier groups. It tries the other sites first, and last a reflector that is silent or cannot commit.
+// through earlier groups. It tries the other sites first, the nearest before the rest, and last a reflector that is silent or cannot commit.
 func (b *Barriers[S]) replicate(now fabric.Instant, g *group[S], mesh []S) {
 	isUsable := func(p S) bool {
 		status := p.GetSessionStatus()
@@ -246,12 +280,15 @@ func (b *Barriers[S]) replicate(now fabric.Instant, g *group[S], mesh []S) {
 			remote = append(remote, p)
 		}
 	}
-	candidates := slices.Concat(remote, local)
+	candidates := slices.Concat(sortByDistance(remote), local)
 	if len(candidates) == 0 && !isAwaited {
 		candidates = unusable
 	}
 	if len(candidates) == 0 {
 		return
+	}
+	if g.replicaID != 0 {
+		g.overdue = append(g.overdue[max(0, len(g.overdue)+1-maxOverdueCount):], request[S]{g.replica, g.replicaID})
 	}
 	b.lastID++
 	index := slices.IndexFunc(candidates, func(p S) bool { return !slices.Contains(g.asked, p) })

@@ -129,3 +129,28 @@ func TestRefusedRoutesAreNeverAcknowledged(t *testing.T) {
 		t.Errorf("CountPending returned %d, expected 0", f.CountPending())
 	}
 }
+
+func TestLateAnswerOfAReplacedReplicaCounts(t *testing.T) {
+	f := newBarrierFixture(t)
+	f.disk.isStored = true
+	f.ReceiveBarrier(f.client, 5)
+	f.expectAcks("with the own disk only")
+	f.now = f.now.Add(f.config.Parameters.ReplicaTimeout)
+	f.expectAcks("after ReplicaTimeout")
+	f.ReceiveAcknowledgement(f.now, f.remote, &wire.BarrierAck{ID: f.remote.barrierIDs[0], IsRefused: true})
+	f.ReceiveAcknowledgement(f.now, f.local, &wire.BarrierAck{ID: f.remote.barrierIDs[0]})
+	f.expectAcks("after a late refusal, and an answer of another reflector")
+	f.confirmBarrier(f.remote)
+	f.expectAcks("with the first replica", wire.BarrierAck{ID: 5})
+}
+
+func TestNearestOtherSiteIsTheReplica(t *testing.T) {
+	for seed := range uint64(2) {
+		f := newBarrierFixture(t)
+		f.config.Seed, f.remote.status.RoundTrip = seed, 150*time.Millisecond
+		f.local.status.IsLocal, f.local.status.RoundTrip = false, 2*time.Millisecond
+		f.ReceiveBarrier(f.client, 5)
+		f.expectAcks("without a disk")
+		f.confirmBarrier(f.local)
+	}
+}
