@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/link/bfd"
 	"bilvane.example/evpn/internal/rack/racktest"
 )
@@ -400,11 +401,17 @@ func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
 }
 
 func TestBulkWaitsForAcks(t *testing.T) {
-	f := newFixture(t, makeRacks(40, 1000)...)
-	f.host.AnnounceAll(f.Now)
-	f.RunFor(100 * bulkStepInterval)
-	if count := f.host.announcer.countInFlight(); count <= maxInFlight || count > maxInFlight+maxStepBudget {
-		t.Errorf("%d of 40,000 VMs were announced without a verdict, expected just over %d", count, maxInFlight)
+	for window, host := range map[int]node.Host{minInFlight: nil, maxInFlight: saturatedHost{}} {
+		f := newFixture(t, makeRacks(40, 1000)...)
+		f.host.environment.Host = host
+		f.host.AnnounceAll(f.Now)
+		for end := f.Now.Add(10 * time.Second); f.host.announcer.countInFlight() <= window && f.Now < end; {
+			f.RunFor(bulkStepInterval)
+		}
+		f.RunFor(maxBulkPause - bulkStepInterval)
+		if count := f.host.announcer.countInFlight(); count <= window || count > window+maxStepBudget {
+			t.Errorf("%d of 40,000 VMs were announced without a verdict, expected just over %d", count, window)
+		}
 	}
 }
 

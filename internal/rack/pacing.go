@@ -19,6 +19,8 @@ const (
 	vmsPerBudgetUnit = 56
 	// A rack with fullRackFactor times the mean backlog of the others has a turn in every step.
 	fullRackFactor = 4
+	// The window of bulk announcing is minInFlight plus the acks of the current ackInterval and of the two before it.
+	minInFlight, ackInterval = 512, 200 * time.Millisecond
 )
 
 // pacer is the congestion control of bulk announcing: additive increase, multiplicative decrease.
@@ -27,6 +29,24 @@ const (
 type pacer struct {
 	budget    int
 	updatedAt fabric.Instant
+	// completedCounts holds the sum of vmTable.completedCount at the start of each ackInterval, oldest first. The last is from sampledAt.
+	completedCounts [3]int
+	sampledAt       fabric.Instant
+}
+
+// exceedsWindow reports whether more announcements are in flight than the fabric has acknowledged in about 500 ms. Each reflector merges those of
+// all processes, so fixed windows would together queue for longer than every timeout (journal/target-scale.md). On a saturated host, acks are late at any rate.
+func (announcer *announcer) exceedsWindow(now fabric.Instant) bool {
+	p, inFlightCount, completedCount := &announcer.pacer, announcer.countInFlight(), 0
+	for index := range announcer.host.racks {
+		completedCount += announcer.host.racks[index].vms.completedCount
+	}
+	if elapsed := now.Sub(p.sampledAt); elapsed > learningTime {
+		p.completedCounts, p.sampledAt = [...]int{completedCount, completedCount, completedCount}, now
+	} else if elapsed >= ackInterval {
+		p.completedCounts, p.sampledAt = [...]int{p.completedCounts[1], p.completedCounts[2], completedCount}, now
+	}
+	return inFlightCount > maxInFlight || inFlightCount > minInFlight+max(0, completedCount-p.completedCounts[0]) && !node.IsSaturated(announcer.host.environment.Host, now)
 }
 
 // updateStepBudget returns the budget of the bulk step at now.
@@ -37,7 +57,7 @@ func (announcer *announcer) updateStepBudget(now fabric.Instant) int {
 		return p.budget
 	case p.updatedAt == 0 || elapsed > learningTime:
 		p.budget = firstStepBudget
-	case announcer.hasBacklog():
+	case announcer.hasBacklog(), announcer.exceedsWindow(now) && !node.IsSaturated(announcer.host.environment.Host, now):
 		p.budget = max(minStepBudget, p.budget/2)
 	case announcer.isCongested(now):
 		p.budget = max(announcer.getCongestedBudget(now), p.budget/2)

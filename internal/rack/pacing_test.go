@@ -3,6 +3,8 @@ package rack
 import (
 	"testing"
 	"time"
+
+	"bilvane.example/evpn/internal/rack/racktest"
 )
 
 func TestLargeRackAnnouncesBesideTheSmallOnes(t *testing.T) {
@@ -28,5 +30,28 @@ func TestLargeRackAnnouncesBesideTheSmallOnes(t *testing.T) {
 	}
 	if small, remaining := countUnsent(&f.host.racks[smallCount-1]), countUnsent(large); small > 0 || remaining > largeSize/2 {
 		t.Errorf("the last small rack has %d VMs left and the large one %d, expected none and at most %d", small, remaining, largeSize/2)
+	}
+}
+
+func TestBulkWindowFollowsTheRateOfAcks(t *testing.T) {
+	// The fabric acknowledges ackCount announcements per step, in their order.
+	measureInFlight := func(ackCount int) int {
+		f := newFixture(t, makeUnmanagedRacks(20, 2000)...)
+		f.host.AnnounceAll(f.Now)
+		var queue []racktest.Output
+		for range 400 {
+			f.RunFor(bulkStepInterval)
+			queue = append(queue, f.TakeOutputs()...)
+			count := min(ackCount, len(queue))
+			f.acceptFrames(queue[:count]...)
+			queue = queue[count:]
+		}
+		return f.host.announcer.countInFlight()
+	}
+	for _, ackCount := range []int{2, 20} {
+		acksPerSecond := ackCount * int(time.Second/bulkStepInterval)
+		if count := measureInFlight(ackCount); count < minInFlight+acksPerSecond/4 || count > minInFlight+acksPerSecond {
+			t.Errorf("%d announcements are in flight at %d acks a second, expected %d plus those of 250 ms to 1 s", count, acksPerSecond, minInFlight)
+		}
 	}
 }
