@@ -294,7 +294,7 @@ func TestCheckpointInPartsEqualsTheWhole(t *testing.T) {
 	whole.Checkpoint(1, table)
 	var nextVNI fabric.VNI
 	for _, expected := range []fabric.VNI{3, 5, 0} {
-		if nextVNI = parts.WriteCheckpointPart(1, table, nextVNI, 2); nextVNI != expected {
+		if nextVNI = parts.WriteCheckpointPart(1, table, nextVNI, 2*(1+3)); nextVNI != expected {
 			t.Fatalf("nextVNI = %d, expected %d", nextVNI, expected)
 		}
 	}

@@ -80,8 +80,8 @@ func (m *member) WrapMachine(machine node.Machine, inputs daemon.LocalInputs) no
 	return m.emulator
 }
 
-// checkpointSegmentCount bounds one call on the loop. A longer one would fail BFD sessions, which later checkpoints would show.
-const checkpointSegmentCount = 1 << 14
+// checkpointPartSize bounds one call on the loop. A longer one would fail BFD sessions, which later checkpoints would show.
+const checkpointPartSize = 1 << 18
 
 func (m *member) ServeTables(tables node.TableReader) {
 	admin.Handle(m.self.Admin, control.WriteCheckpoint, func(ctx context.Context, _ api.Empty) (_ api.Empty, err error) {
@@ -90,7 +90,7 @@ func (m *member) ServeTables(tables node.TableReader) {
 		}
 		var nextVNI fabric.VNI
 		writePart := func(now fabric.Instant) (fabric.VNI, error) {
-			return m.recorder.WriteCheckpointPart(now, tables, nextVNI, checkpointSegmentCount), nil
+			return m.recorder.WriteCheckpointPart(now, tables, nextVNI, checkpointPartSize), nil
 		}
 		for {
 			if nextVNI, err = daemon.CallOnLoop(m.self, writePart); err != nil || nextVNI == 0 {

@@ -38,13 +38,21 @@ func (m *member) handleWorkload(load *workload.Workload) {
 		load.AnnounceAll(now)
 		return nil
 	})
-	daemon.HandleCommand(m.self, control.StartLoad, func(_ fabric.Instant, request control.LoadRequest) error {
+	admin.Handle(m.self.Admin, control.StartLoad, func(_ context.Context, request control.LoadRequest) (api.Empty, error) {
 		if request.At <= 0 || request.WallClock <= 0 {
-			return fmt.Errorf("at (%d) and wall_clock (%d) must be positive", request.At, request.WallClock)
+			return api.Empty{}, fmt.Errorf("at (%d) and wall_clock (%d) must be positive", request.At, request.WallClock)
 		}
-		load.SetClockError(request.ClockError)
-		load.StartLoad(request.At, request.WallClock)
-		return nil
+		var events []plan.Handover
+		if request.ClockError != 0 {
+			events = load.ScheduleEvents(request.ClockError)
+		}
+		return daemon.CallOnLoop(m.self, func(fabric.Instant) (api.Empty, error) {
+			if request.ClockError != 0 {
+				load.SetEvents(events)
+			}
+			load.StartLoad(request.At, request.WallClock)
+			return api.Empty{}, nil
+		})
 	})
 	daemon.HandleCommand(m.self, control.MoveVM, func(now fabric.Instant, request control.Placement) error {
 		return load.MoveVM(now, request.VM, request.Rack)

@@ -78,7 +78,7 @@ func New(settings config.RackHost, environment node.Environment, schedule *plan.
 			workload.locations[id] = vm.Rack
 		}
 	}
-	workload.SetClockError(0)
+	workload.events = workload.ScheduleEvents(0)
 	for _, event := range workload.events {
 		if _, isKnown := workload.locations[event.VM]; !isKnown {
 			workload.locations[event.VM] = fabric.NoRack
@@ -95,13 +95,18 @@ func (workload *Workload) describeVM(id topology.VMID) config.VM {
 	return config.VM{VNI: vm.VNI, MAC: id.MAC(), IP: workload.plan.GetIP(id), IsManaged: vm.IsManaged}
 }
 
-// SetClockError schedules the events for rack processes whose clocks are each wrong by up to
-// clockError. All must get the same value, before StartLoad.
-func (workload *Workload) SetClockError(clockError time.Duration) {
+// ScheduleEvents returns the local events for rack processes whose clocks are each wrong by up to clockError. It reads
+// only constant state, and takes too long for the event loop in a large plan.
+func (workload *Workload) ScheduleEvents(clockError time.Duration) []plan.Handover {
+	return slices.Clone(slices.DeleteFunc(workload.plan.ScheduleHandovers(clockError), func(event plan.Handover) bool {
+		return !workload.localRacks[event.From] && !workload.localRacks[event.To]
+	}))
+}
+
+// SetEvents takes a result of ScheduleEvents. It has no effect after StartLoad.
+func (workload *Workload) SetEvents(events []plan.Handover) {
 	if workload.loadStart == 0 {
-		workload.events = slices.Clone(slices.DeleteFunc(workload.plan.ScheduleHandovers(clockError), func(event plan.Handover) bool {
-			return !workload.localRacks[event.From] && !workload.localRacks[event.To]
-		}))
+		workload.events = events
 	}
 }
 
