@@ -27,6 +27,9 @@ type topology struct {
 	isLocalStale, isSuperseded bool
 	// shrunkAt is when the component last lost a reflector, whose last changes may have reached only this one.
 	shrunkAt fabric.Instant
+	// change leads from the first of changeVersions of the reachable set to the second. Most switches are sent the same.
+	change         wire.Reachability
+	changeVersions [2]uint64
 }
 
 // needsRelay reports whether target may not get from source itself what source sent here. Everything
@@ -68,7 +71,11 @@ func (t *topology) sendChanges(now fabric.Instant, p *peer) {
 	if p.reachableVersion == t.ReachableVersion {
 		return
 	}
-	p.Send(&wire.Reachability{Added: fabric.SubtractSorted(t.Reachable, p.reachable), Removed: fabric.SubtractSorted(p.reachable, t.Reachable)})
+	if versions := [...]uint64{p.reachableVersion, t.ReachableVersion}; versions != t.changeVersions {
+		t.change = wire.Reachability{Added: fabric.SubtractSorted(t.Reachable, p.reachable), Removed: fabric.SubtractSorted(p.reachable, t.Reachable)}
+		t.changeVersions = versions
+	}
+	p.Send(&t.change)
 	p.reachable, p.reachableVersion = t.Reachable, t.ReachableVersion
 }
 

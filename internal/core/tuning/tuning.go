@@ -43,8 +43,8 @@ type Parameters struct {
 	PullWindow int
 	// ReadinessBudget is the number of switches that one Advance tells that the table has become complete.
 	ReadinessBudget int
-	// OfferBudget is the number of tenant segments after which one Advance starts the offers of no further peer.
-	OfferBudget int
+	// OutputBudget is the number of changes and offered tenant segments after which one Advance flushes no further peer.
+	OutputBudget int
 	// CollectionBudget is the number of records after which one step of a collection starts no further tenant segment.
 	CollectionBudget int
 
@@ -83,7 +83,7 @@ func GetDefaults() *Parameters {
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 1 << 13,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second, CreationPeerCount: 200,
 		RecoveryOfferDelay: 2 * time.Second, OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 2 * time.Minute,
-		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, OfferBudget: 1 << 16, JoinWindow: 128, FillRate: 200_000, CollectionBudget: 1 << 16,
+		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, OutputBudget: 1 << 18, JoinWindow: 128, FillRate: 200_000, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
 		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,

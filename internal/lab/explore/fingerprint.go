@@ -15,8 +15,8 @@ import (
 // ignoredFields holds the product's fields that affect no later output under the hosts' parameters: counters,
 // buffers, caches and rate limits. The hosts mark theirs with the tag `explore:"-"`.
 var ignoredFields = map[string][]string{
-	"Server":            {"Counters", "chunk", "output", "receipts", "sortedVNIs", "recipients", "offerCost"},
-	"logChunk":          {"recipients"},
+	"Server":            {"Counters", "chunk", "output", "receipts", "sortedVNIs", "recipients", "outputCost"},
+	"logChunk":          {"recipients", "forSwitches"},
 	"stream":            {"markedFrom"},
 	"ServerConfig":      {"Observer"},
 	"unverifiedRecords": {"reviewedAt"},

@@ -33,7 +33,7 @@ type Table struct {
 	// puller is the link that is sending a large part of the table. waiters would mostly send the same.
 	puller  *link
 	waiters []*link
-	// merged holds the root digests of the latest switches' tables that a reflector has pulled. Most switches
+	// merged holds the root digests of the latest tables that a reflector has pulled. Most peers
 	// offer one of these, which needs no request although this table has changed since.
 	merged []uint64
 	// hasBeenPulled means that some link has been the puller.

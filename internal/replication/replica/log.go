@@ -41,6 +41,8 @@ type logChunk struct {
 	changes [logChunkSize]change
 	// recipients has one bit per change for each Peer.slot. It may be shorter.
 	recipients []uint64
+	// forSwitches has the bit of each change that is not for the mesh only.
+	forSwitches uint64
 }
 
 type change struct {

@@ -86,8 +86,8 @@ type Server struct {
 	racks             rackAnswers
 	quarantine        quarantine
 	restore           restoreState
-	// offerCost counts the tenant segments that offers have visited since the last Advance.
-	offerCost int
+	// outputCost counts the logged changes and the tenant segments that the streams have visited since the last Advance.
+	outputCost int
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
 	// pullCount is the number of pulls from working sessions, as of the last requests.
@@ -208,7 +208,7 @@ func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabri
 // Advance sends the requests, markers and answers to markers that are due, and collects tombstones. It reports
 // whether work remains. Changes and answers to requests wait for the owner's calls of each Peer.
 func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
-	s.offerCost = 0
+	s.outputCost = 0
 	if s.IsRestoring() {
 		return false
 	}

@@ -172,3 +172,8 @@ func (p *Peer) recordRouteSource(now fabric.Instant, rack fabric.RackID) {
 		p.burstAt = now
 	}
 }
+
+// HasBulkInput reports whether the table is growing as fast as the loop can merge, by a burst of the whole fabric or in a recovery.
+func (s *Server) HasBulkInput(now fabric.Instant) bool {
+	return s.unlogged.isFabricWide() && s.isInBurst(now) || s.isLoading()
+}

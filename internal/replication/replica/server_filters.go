@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"math"
+
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 )
@@ -10,6 +13,9 @@ import (
 
 // maxFilterSize bounds the memory of one filter to about 20 MB.
 const maxFilterSize = 1 << 20
+
+// The bounds of filteredKeys.cells, which takes up to 16 MB.
+const minCellCount, maxCellCount = 1 << 6, 1 << 22
 
 // keyHash stands for a MAC or an IPv4 address of one tenant segment. A collision costs one needless change.
 type keyHash uint32
@@ -28,23 +34,65 @@ func getSlotGroup(slot uint32) slotGroups { return 1 << (slot % 16) }
 // getSlots returns one word of a bitSet of all slots of the groups.
 func (groups slotGroups) getSlots() uint64 { return uint64(groups) * 0x0001_0001_0001_0001 }
 
-// keyHolders describes the filters that have one key. groups may also have former ones.
+// keyHolders describes the filters that have some key of one cell. groups may also have former ones.
 type keyHolders struct {
 	count  uint16
 	groups slotGroups
 }
 
-// filteredKeys is the union of all filters, so that most changes cost one lookup, and not a cache miss per switch.
-type filteredKeys map[keyHash]keyHolders
+// filteredKeys is a counting Bloom filter of the keys of all filters, so that most changes cost one cache miss, and not one per
+// switch. A switch of large racks replaces 200,000 keys at once, which took over a second in a map.
+type filteredKeys struct {
+	// cells has a power of two of elements, or none. keyCount is the sum of their counts.
+	cells    []keyHolders
+	keyCount int
+}
+
+func (keys *filteredKeys) getCell(key keyHash) *keyHolders {
+	return &keys.cells[int(key)&(len(keys.cells)-1)]
+}
+
+func (keys *filteredKeys) add(key keyHash, slot uint32) {
+	if cell := keys.getCell(key); cell.count < math.MaxUint16 {
+		*cell = keyHolders{cell.count + 1, cell.groups | getSlotGroup(slot)}
+	} else {
+		cell.groups |= getSlotGroup(slot)
+	}
+	keys.keyCount++
+}
+
+// remove keeps a cell whose count has overflowed.
+func (keys *filteredKeys) remove(key keyHash) {
+	switch cell := keys.getCell(key); cell.count {
+	case 1:
+		*cell = keyHolders{}
+	case math.MaxUint16:
+	default:
+		cell.count--
+	}
+	keys.keyCount--
+}
+
+// grow replaces the cells by four times as many, with the keys of the filters of peers.
+func (keys *filteredKeys) grow(peers []*Peer) {
+	*keys = filteredKeys{cells: make([]keyHolders, max(minCellCount, 4*len(keys.cells)))}
+	for _, p := range peers {
+		for filter := range p.partial.filters.Values() {
+			for key := range filter.keys {
+				keys.add(key, p.slot)
+			}
+		}
+	}
+}
 
 // findGroups returns the groups of the switches whose filters may have record.
-func (keys filteredKeys) findGroups(record *fabric.Address) slotGroups {
-	if len(keys) == 0 {
+func (keys *filteredKeys) findGroups(record *fabric.Address) slotGroups {
+	if keys.keyCount == 0 {
 		return 0
 	}
-	groups := keys[hashMACKey(record.VNI, record.MAC)].groups
+	groups := keys.getCell(hashMACKey(record.VNI, record.MAC)).groups
 	if record.IP != 0 {
-		groups |= keys[hashIPKey(record.VNI, record.IP)].groups
+		groups |= keys.getCell(hashIPKey(record.VNI, record.IP)).groups
 	}
 	return groups
 }
@@ -57,24 +105,25 @@ func (filter *keyFilter) contains(record *fabric.Address) bool {
 }
 
 func (partial *partialSession) addKey(filter *keyFilter, key keyHash) {
-	if p := partial.peer; !filter.keys[key] {
-		holders := p.server.filteredKeys[key]
-		filter.keys[key], p.server.filteredKeys[key] = true, keyHolders{holders.count + 1, holders.groups | getSlotGroup(p.slot)}
+	s, count := partial.peer.server, len(filter.keys)
+	filter.keys[key] = true
+	switch {
+	case len(filter.keys) == count:
+	case s.filteredKeys.keyCount >= len(s.filteredKeys.cells) && len(s.filteredKeys.cells) < maxCellCount:
+		s.filteredKeys.grow(s.peers)
+	default:
+		s.filteredKeys.add(key, partial.peer.slot)
 	}
 }
 
 // deleteFilter makes the switch get every change of vni.
 func (partial *partialSession) deleteFilter(vni fabric.VNI) {
-	filter, union := partial.filters.Get(vni), partial.peer.server.filteredKeys
+	filter := partial.filters.Get(vni)
 	if filter == nil {
 		return
 	}
 	for key := range filter.keys {
-		if holders := union[key]; holders.count > 1 {
-			union[key] = keyHolders{holders.count - 1, holders.groups}
-		} else {
-			delete(union, key)
-		}
+		partial.peer.server.filteredKeys.remove(key)
 	}
 	partial.filters.Delete(vni)
 	partial.peer.stream.recordFilter(vni, false)
@@ -92,12 +141,12 @@ func (partial *partialSession) resetFilter(vni fabric.VNI) {
 	if !partial.policy.IsOnDemand {
 		return
 	}
+	filter := cmp.Or(partial.filters.Get(vni), &keyFilter{})
 	partial.deleteFilter(vni)
-	partial.filters.Set(vni, &keyFilter{map[keyHash]bool{}})
+	// Most of the keys usually return.
+	filter.keys = make(map[keyHash]bool, len(filter.keys))
+	partial.filters.Set(vni, filter)
 	partial.peer.stream.recordFilter(vni, true)
-	if partial.peer.server.filteredKeys == nil {
-		partial.peer.server.filteredKeys = filteredKeys{}
-	}
 }
 
 // addToFilter follows a request for keys, or its answer found. It deletes an oversized filter.

@@ -39,6 +39,8 @@ type Peer struct {
 	// storedAt and hasHeardSwitches are from a reflector's last Progress.
 	storedAt         fabric.Timestamp
 	hasHeardSwitches bool
+	// hasOldOffers means that pulls has had an offer of an earlier incarnation, whose records the answer may lack.
+	hasOldOffers bool
 	// merged is the latest run of a reflector's numbered changes that this table has merged.
 	merged   wire.Receipt
 	unlogged unloggedRange
@@ -287,10 +289,11 @@ func (p *Peer) receiveMarker(now fabric.Instant, marker *wire.Marker) bool {
 	return p.server.Tracker.ReceiveMarker(now, p.source, marker)
 }
 
-// completeSegment follows an answer. Unless it describes an empty table, a switch's has all of its last offer.
+// completeSegment follows an answer. Unless it describes an empty table, it has all of the last offer. A recovering reflector
+// gets nearly the same offers from every other, and the stream soon makes its own digests differ from them.
 func (p *Peer) completeSegment(answered wire.SegmentDigest) {
-	pulled := p.pulls[answered.VNI]
-	if digest := pulled.sentDigest; p.completePull(answered.VNI) != noRequest && p.isCopySource && digest != 0 && !pulled.hasOffer && answered.RecordCount != 0 &&
+	pulled, isShared := p.pulls[answered.VNI], p.isCopySource || !p.server.Tracker.HasRecovered() && !p.hasOldOffers
+	if digest := pulled.sentDigest; p.completePull(answered.VNI) != noRequest && isShared && digest != 0 && !pulled.hasOffer && answered.RecordCount != 0 &&
 		p.server.unverifiedRecords.postponedCount == 0 {
 		if s := p.findSegment(answered.VNI); !slices.Contains(s.merged, digest) {
 			s.merged = append(s.merged[max(0, len(s.merged)+1-maxMergedCount):], digest)
@@ -309,6 +312,8 @@ func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introd
 	startedAt := now.Add(-introduction.Uptime)
 	if !p.introduce(introduction) {
 		startedAt = min(startedAt, p.startedAt)
+	} else if len(p.pulls) > 0 {
+		p.hasOldOffers = true
 	}
 	p.startedAt, s.hasRequests = startedAt, true
 	if s.Tracker.OpenSession(now, p.source); !p.isReflector {

@@ -98,6 +98,7 @@ func (x *recipientIndex) markRecipients(log *changeLog) {
 	if entry.isMeshOnly {
 		return
 	}
+	chunk.forSwitches |= 1 << (index % logChunkSize)
 	var local bitSet
 	if slots := x.byRack.Get(entry.address.Rack); slots != nil {
 		local = *slots
@@ -122,10 +123,14 @@ func (x *recipientIndex) markRecipients(log *changeLog) {
 // skipUnmarked advances eagerIndex to the next change that the peer may be owed, and reports whether there is one.
 func (stream *stream) skipUnmarked() bool {
 	p, log := stream.peer, &stream.peer.server.log
-	for !p.isReflector && stream.eagerIndex >= stream.markedFrom && stream.eagerIndex < log.count {
-		offset := stream.eagerIndex % logChunkSize
-		if marks := bitSet(log.getChunk(stream.eagerIndex).recipients).getWord(int(p.slot)) >> offset; marks != 0 {
-			stream.eagerIndex += uint64(bits.TrailingZeros64(marks))
+	for !p.isReflector && stream.eagerIndex < log.count {
+		chunk, offset := log.getChunk(stream.eagerIndex), stream.eagerIndex%logChunkSize
+		marks := chunk.forSwitches
+		if stream.eagerIndex >= stream.markedFrom {
+			marks = bitSet(chunk.recipients).getWord(int(p.slot))
+		}
+		if marks>>offset != 0 {
+			stream.eagerIndex += uint64(bits.TrailingZeros64(marks >> offset))
 			break
 		}
 		stream.eagerIndex = min(log.count, stream.eagerIndex+logChunkSize-offset)

@@ -145,6 +145,7 @@ func (relays *relays) sendRelays(end uint64) (hasSent bool) {
 	var receipt wire.Receipt
 	for s.output.reset(); st.index < end; st.index++ {
 		entry := s.log.get(st.index)
+		s.outputCost++
 		if entry.origin == nil || entry.origin == p {
 			continue
 		}

@@ -109,7 +109,7 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	// A peer that the log has passed is offered everything at once, unless a burst of the whole fabric goes on. It is slow
 	// already, and would be passed again during the repair.
 	isRepairDue := st.offeredCount == 0 && !(s.unlogged.isFabricWide() && s.isInBurst(now))
-	if p.isReflector && !isRepairDue && now.Sub(st.pendingSince) < maxDelay && (!isDue || p.relays.postponeOffers()) {
+	if p.isReflector && !isRepairDue && now.Sub(st.pendingSince) < maxDelay && (!isDue || s.isLoading() || p.relays.postponeOffers()) {
 		p.stream.flushWithoutOffers()
 	} else if p.stream.isOfferPremature() {
 		p.stream.flush(isDue && !s.isLoading() && (s.unlogged.count > 1 || s.getRecentStart() > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
@@ -196,6 +196,7 @@ func (stream *stream) sendEagerChanges() (hasSent bool) {
 	s := p.server
 	isNumbered := p.isReflector && len(s.reflectors) > 1 && stream.eagerIndex >= stream.replayEnd
 	for s.output.reset(); stream.skipUnmarked(); stream.eagerIndex++ {
+		s.outputCost++
 		if entry := s.log.get(stream.eagerIndex); stream.isEager(entry) && stream.isSendable(stream.eagerIndex, entry) {
 			s.output.add(entry)
 		}
@@ -268,9 +269,9 @@ func (stream *stream) listImports() iter.Seq[*serverSegment] {
 	}
 }
 
-// HasSpentOfferBudget reports whether further calls of SendChanges should wait for the next Advance. When a burst
-// ends, the offers of all peers are due at once, and would stall the loop past a detection time.
-func (s *Server) HasSpentOfferBudget() bool { return s.offerCost >= s.config.Parameters.OfferBudget }
+// HasSpentOutputBudget reports whether further calls of SendChanges should wait for the next Advance. During a burst and at
+// its end, the output of all peers is due at once, and would stall the loop past a detection time.
+func (s *Server) HasSpentOutputBudget() bool { return s.outputCost >= s.config.Parameters.OutputBudget }
 
 // sendOffers offers the tenant segments whose last unlogged change is at most endCount. It also offers a switch its
 // empty ones, so that it finds what this table lacks.
@@ -280,7 +281,7 @@ func (stream *stream) sendOffers(endCount uint64) {
 	var offer wire.Offer
 	hasReceipts := p.isReflector && p.relays.countMissingChanges() == 0
 	for segment := range stream.listImports() {
-		s.offerCost++
+		s.outputCost++
 		isCovered := hasReceipts && segment.unnumberedCount <= stream.offeredCount
 		if !isCovered && (stream.offeredCount == 0 || segment.unloggedCount > stream.offeredCount) && segment.unloggedCount <= endCount {
 			offer.Segments = append(offer.Segments, segment.summarize())
