@@ -19,6 +19,9 @@ const (
 	maxLogFactor, tableSizeDivisor = 4, 4
 	// A replay is one step of the loop. So only longReplayBurst at once, and then longReplayRate a second, exceed LogSize.
 	longReplayRate, longReplayBurst = 2, 8
+	// A new session has no key filters, so its replay has every change of the large tenant segments. Beyond LogSize over
+	// onDemandReplayDivisor, a switch that imports on demand costs less to reconcile, which also restores its filters.
+	onDemandReplayDivisor = 64
 	// maxRewindCount bounds the changes of one tenant segment that are tried against a peer's digests.
 	maxRewindCount = 1024
 )
@@ -99,6 +102,9 @@ func (stream *stream) getOldestCursor() uint64 {
 func (stream *stream) admitReplay(now fabric.Instant, index uint64) bool {
 	s := stream.peer.server
 	if index < stream.getOldestCursor() || index > s.log.count {
+		return false
+	}
+	if stream.peer.partial.policy.IsOnDemand && s.log.count-index > uint64(s.config.Parameters.LogSize/onDemandReplayDivisor) {
 		return false
 	}
 	if index >= s.getRecentStart() {

@@ -39,7 +39,7 @@ const (
 const (
 	// maxMergedCount bounds Table.merged.
 	maxMergedCount = 8
-	// minPullCost is about the size of one bucket.
+	// minPullCost is about the size of one bucket. A smaller table costs less.
 	minPullCost = 64
 	// minRecordsPerDigest is well below the size of a bucket, so it limits only the request to a much smaller table.
 	minRecordsPerDigest = 8
@@ -172,7 +172,7 @@ func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
 		}
 		subscription.Digests, subscription.BindingDigests = batch.digests[start:], s.Bindings.GetDigests()
 	}
-	cost = minPullCost + len(subscription.Digests) + max(0, int(p.offer.RecordCount)-s.CountRecords())
+	cost = min(minPullCost, 2*segmentCost+max(s.CountRecords(), int(p.offer.RecordCount))) + len(subscription.Digests) + max(0, int(p.offer.RecordCount)-s.CountRecords())
 	scope := l.owner.qualifyRequest(vni, p.next)
 	l.pulls[vni] = pull{sent: max(p.next, repairRequest), scope: scope, generation: p.generation, sentDigest: p.offer.Digest, cost: cost, isLoad: int(p.offer.RecordCount) > 2*s.CountRecords()}
 	batch.subscriptions = append(batch.subscriptions, subscription)
