@@ -62,6 +62,9 @@ The builds also differ by other features, so no row isolates a change. That a st
 and 20 s for the switches' tables, 90 s needs a start without any tail. The 55,000 that remain match the three racks of 20,000 VMs, which get the same turn as their process's small racks and so finish last. Why they
 stop, and do not merely slow down, while the switches pull is not known. The next steps are a turn in proportion to a rack's backlog, and the counters of those racks' switches in that phase.
 
+Since then a rack with four times the others' backlog has a turn in every step. One further run, on a host that other work had half taken, showed a stall of the same kind: in 60 s no rack got an ack, while each VM was probed five times
+after expired leases, and the log passed the mesh's cursors 190 times. `cold-start-at-the-target.md` has the causes of such a run on many machines.
+
 ## Wrong guesses
 
 - **That receipts were the main cost.** They grew with R³, but the profiles hardly show them. At 400 moves/s nearly every origin changes between two answers, so sending only changed ranges saves little by itself.

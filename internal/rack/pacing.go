@@ -35,7 +35,7 @@ type pacer struct {
 }
 
 // exceedsWindow reports whether more announcements are in flight than the fabric has acknowledged in about 500 ms. Each reflector merges those of
-// all processes, so fixed windows would together queue for longer than every timeout (journal/target-scale.md). On a saturated host, acks are late at any rate.
+// all processes, so fixed windows would together queue for longer than every timeout (journal/cold-start-at-the-target.md). On a saturated host, acks are late at any rate.
 func (announcer *announcer) exceedsWindow(now fabric.Instant) bool {
 	p, inFlightCount, completedCount := &announcer.pacer, announcer.countInFlight(), 0
 	for index := range announcer.host.racks {

@@ -7,7 +7,7 @@ import (
 )
 
 // Bulk input fills the loop although the host has idle cores, so no run queue shows it. One late round of BFD packets would then suspend
-// hundreds of sessions, whose resumption is more work. So the peers are asked to wait longer (journal/target-scale.md).
+// hundreds of sessions, whose resumption is more work. So the peers are asked to wait longer (journal/cold-start-at-the-target.md).
 const (
 	busyExtraIntervals = 20
 	busyLifetime       = 3 * time.Second

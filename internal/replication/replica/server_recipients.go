@@ -12,7 +12,7 @@ import (
 )
 
 // In a large fabric a switch needs few of the changes. So the log marks the possible recipients of each change once, and a
-// switch's stream tests only the changes that are marked for it (journal/target-scale.md).
+// switch's stream tests only the changes that are marked for it (journal/cold-start-at-the-target.md).
 
 type bitSet []uint64
 
