@@ -95,16 +95,17 @@ func (stream *stream) getOldestCursor() uint64 {
 	if p.isReflector {
 		return p.server.getRecentStart()
 	}
-	return p.server.log.first
+	log := &p.server.log
+	if p.partial.policy.IsOnDemand {
+		return log.count - min(log.count-log.first, uint64(p.parameters.LogSize/onDemandReplayDivisor))
+	}
+	return log.first
 }
 
 // admitReplay reports whether a new session may continue from index.
 func (stream *stream) admitReplay(now fabric.Instant, index uint64) bool {
 	s := stream.peer.server
 	if index < stream.getOldestCursor() || index > s.log.count {
-		return false
-	}
-	if stream.peer.partial.policy.IsOnDemand && s.log.count-index > uint64(s.config.Parameters.LogSize/onDemandReplayDivisor) {
 		return false
 	}
 	if index >= s.getRecentStart() {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
@@ -157,4 +158,38 @@ func BenchmarkFanOut(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(sentCount)/float64(b.N), "deliveries/op")
+}
+
+func TestLoadingReflectorPostponesOnlyStandbyFeeds(t *testing.T) {
+	f := newFanOutFixture(2)
+	active, standby := f.sessions[0], f.sessions[1]
+	for _, session := range f.sessions {
+		f.openSession(t, session, 100)
+		f.deliver(t, session, &wire.Follow{VNIs: []fabric.VNI{1}})
+		session.peer.stream.sendOffers(f.server.unlogged.count)
+	}
+	active.peer.SetActive(true)
+	f.server.pullCount = f.server.config.Parameters.JoinWindow + 1
+	f.addAddress(1, 1)
+	for _, session := range f.sessions {
+		session.peer.SendChanges(f.now, false, session == standby)
+	}
+	if len(active.changes) != 1 || !active.peer.IsStreamCurrent() || len(standby.changes) != 0 || standby.peer.IsStreamCurrent() {
+		t.Errorf("the active feed got %v and the standby one %v, expected one change and a pending offer", active.changes, standby.changes)
+	}
+}
+
+func TestNewOnDemandSessionGetsOnlyAShortReplay(t *testing.T) {
+	f := newFanOutFixture(1)
+	session, maxCount := f.sessions[0], f.server.config.Parameters.LogSize/onDemandReplayDivisor
+	for index := range 2 * maxCount {
+		f.now = f.now.Add(10 * time.Millisecond)
+		f.addAddress(1, fabric.RackID(1+index))
+	}
+	session.peer.OpenSession(session)
+	f.deliver(t, session, &wire.Follow{VNIs: []fabric.VNI{1}}, &wire.LookupPolicy{Threshold: 1, IsOnDemand: true},
+		&wire.Introduction{Incarnation: 1, Cursor: wire.Cursor{Incarnation: f.server.incarnation, OfferedCount: 1}})
+	if count := len(session.changes); count != maxCount || session.peer.IsStreamCurrent() {
+		t.Errorf("the replay has %d changes, expected %d and a pending offer", count, maxCount)
+	}
 }

@@ -18,6 +18,8 @@ type stream struct {
 	replayEnd uint64
 	// From markedFrom on, the log has a mark on each change that is eager for a switch.
 	markedFrom uint64
+	// isActive is from the last SetActive.
+	isActive bool
 	// offeredCount is that of wire.Cursor. pendingSince is when it was first found behind, or zero.
 	offeredCount uint64
 	pendingSince fabric.Instant
@@ -32,7 +34,7 @@ func (stream *stream) startStream(now fabric.Instant, cursor wire.Cursor) {
 		s.Counters.Reconciliations++
 		if cursor = (wire.Cursor{Index: s.log.count}); !s.Tracker.HasRecovered() {
 			// The changes since the start do not wait for the offers.
-			cursor.Index = s.getRecentStart()
+			cursor.Index = max(s.getRecentStart(), stream.getOldestCursor())
 		}
 	}
 	stream.index, stream.eagerIndex, stream.offeredCount, stream.replayEnd = cursor.Index, cursor.Index, cursor.OfferedCount, s.log.count
@@ -40,10 +42,20 @@ func (stream *stream) startStream(now fabric.Instant, cursor wire.Cursor) {
 
 // validateCursor turns the changes that the log has lost into an offer of every tenant segment.
 func (stream *stream) validateCursor() {
-	if s := stream.peer.server; stream.index < s.log.first {
+	s := stream.peer.server
+	if stream.index < s.log.first {
 		s.Counters.Overflows++
+	}
+	if stream.index < s.log.first || stream.index < s.log.count && stream.isPostponed() {
 		stream.index, stream.eagerIndex, stream.offeredCount = s.log.count, s.log.count, 0
 	}
+}
+
+// isPostponed reports whether the switch is offered its tenant segments after the table has loaded, instead of being sent the
+// changes meanwhile. Until its first requests it has no key filters, and another reflector is its active one.
+func (stream *stream) isPostponed() bool {
+	p := stream.peer
+	return p.partial.policy.IsOnDemand && !stream.isActive && !p.server.IsRestoring() && p.server.isLoading()
 }
 
 // isEager reports whether the peer is sent entry without waiting for the relays.
@@ -69,6 +81,9 @@ func (p *Peer) CountUnsent() int {
 	}
 	return int(log.count - st.eagerIndex)
 }
+
+// SetActive records whether this reflector is an active feed of the switch.
+func (p *Peer) SetActive(isActive bool) { p.stream.isActive = isActive }
 
 // HasUrgentRelays reports whether a reflector may be owed a change from another one that it has no session with.
 func (p *Peer) HasUrgentRelays() bool {
