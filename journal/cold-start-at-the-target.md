@@ -31,6 +31,7 @@ A goroutine sampled the loop's stack after 100 ms without an `Advance`. That, an
 | the lab's checkpoint put the largest tenant segments into one part | 186 | parts count addresses |
 
 5. **Idle cores hid the overload.** The slack of BFD follows the host's run queue, which was short. A reflector whose steps are late during bulk input now asks its peers for 1 s more.
+   That also applies to a stream that falls behind its BFD packets, for which switches had closed 580 sessions of one recovering reflector in 45 s.
    A silent failure of that reflector is then detected as much later. Sending BFD from another thread was rejected on paper: it would hide a hung loop, and each packet needs the lease, the stream offset and a sealing counter.
 
 ## The fan-out

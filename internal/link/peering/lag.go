@@ -49,6 +49,8 @@ type lagMonitor struct {
 	// stalledAt is the first BFD packet that was ahead of the stream since its last progress, or zero.
 	stalledAt fabric.Instant
 	isBulk    bool
+	// detectionTime is that of the latest BFD packet, which a busy peer lengthens.
+	detectionTime time.Duration
 	// isOnSlowerPath means that the outstanding bytes were sent before the delay of the path fell.
 	isOnSlowerPath bool
 	loss           lossDetector
@@ -100,7 +102,7 @@ func (m *lagMonitor) recordRoundTrip(sample time.Duration) {
 // wait behind bytes that were sent on a much slower path.
 func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, gracePeriod bfd.GracePeriod) bool {
 	// Without any loss, a sender whose congestion window is full, as in slow start, pauses for a round trip.
-	timeout := max(stallIntervals*interval, m.path.roundTrip+interval)
+	timeout := max(stallIntervals*interval, m.path.roundTrip+interval, m.detectionTime)
 	switch {
 	case m.isOnSlowerPath:
 		timeout = interval

@@ -217,3 +217,16 @@ func TestStallTimeoutExceedsRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledStreamGetsTheDetectionTimeThatThePeerAsksFor(t *testing.T) {
+	const stalledAt = fabric.Instant(time.Minute)
+	for desired, timeout := range map[time.Duration]time.Duration{testInterval: 250 * time.Millisecond, 400 * time.Millisecond: 1200 * time.Millisecond} {
+		p := Peering{connectedAt: stalledAt}
+		p.Start(stalledAt, p.Endpoint, testInterval, 0)
+		p.ReceiveBFD(stalledAt, &bfd.Packet{State: bfd.Down, DetectMultiplier: bfd.DetectMultiplier, MyDiscriminator: 1, DesiredMinTX: desired}, nil)
+		p.lag.recordPacket(stalledAt, trailer{written: 1}, 0, stalledAt.Add(time.Second))
+		if p.lag.isStalled(stalledAt.Add(timeout-1), testInterval, bfd.GracePeriod{}) || !p.lag.isStalled(stalledAt.Add(timeout), testInterval, bfd.GracePeriod{}) {
+			t.Errorf("with a Desired Min TX Interval of %v, the stream does not stall after exactly %v", desired, timeout)
+		}
+	}
+}

@@ -119,6 +119,7 @@ func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []
 		p.Lease.ReceiveFields(now, sent.lease)
 	}
 	if !hasTrailer || !isCurrent || p.lag.recordPacket(now, sent, streamOffset(p.Counters().Bytes), expiresAt) {
+		p.lag.detectionTime = expiresAt.Sub(now)
 		p.applyTransition(now, p.bfd.Receive(now, packet))
 	}
 	p.extendDetection(now)
