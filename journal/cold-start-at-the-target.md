@@ -8,7 +8,8 @@ A goroutine sampled the loop's stack after 100 ms without an `Advance`. That, an
 | 1 | marks in the log; repairs wait for the burst; a budget for offers | 3.9 million addresses after 78 s, and stopped | 139,000 suspensions in 50 s | |
 | 2 | also late answers of replicas, the racks' window, the busy period | 175 s, of which 109 announcing | 13,000 suspensions, nearly all before the announcing | every link failed 0.8 s before it; move p50 659 ms |
 | 3 | also the nearest replica, attachments per read, the Bloom filter, the lab's own stalls | 143 s. 52 of 53 hosts had announced after 47 s; the last, which lost 20 to 68% of its time to the hypervisor, after 115 s | | p50 about 150 ms until the partition, 361 ms in all |
-| 4 | also no long replay for on-demand switches | 177 s, on VMs of which 6 lost over 5% | one mesh session closed during the burst, and offers began early | see `target-scale.md` |
+| 4 | also no long replay for on-demand switches | 177 s, on VMs of which 6 lost over 5% | one mesh session closed during the burst, and offers began early | the empty reflector had 1.6 million addresses after 150 s: see cause 6 |
+| 5 | also cause 6; 56 VMs | 156 s, of which 22 waiting for one slow host | | the empty reflector kept losing sessions: see cause 5. Stopped after 65 s |
 
 ## Causes
 
@@ -33,6 +34,8 @@ A goroutine sampled the loop's stack after 100 ms without an `Advance`. That, an
 5. **Idle cores hid the overload.** The slack of BFD follows the host's run queue, which was short. A reflector whose steps are late during bulk input now asks its peers for 1 s more.
    That also applies to a stream that falls behind its BFD packets, for which switches had closed 580 sessions of one recovering reflector in 45 s.
    A silent failure of that reflector is then detected as much later. Sending BFD from another thread was rejected on paper: it would hide a hung loop, and each packet needs the lease, the stream offset and a sealing counter.
+6. **A recovering reflector replayed its last 65,536 changes to each new session,** without key filters. That was a third of its loop, and closed further sessions. Reconciling every returning on-demand switch had made it more frequent.
+   Such a replay is now at most 1,024 changes, and a standby feed gets none while the table loads.
 
 ## The fan-out
 
