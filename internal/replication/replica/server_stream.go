@@ -123,7 +123,7 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.pendingSince) >= maxDelay
 	// A peer that the log has passed is offered everything at once, unless a burst of the whole fabric goes on. It is slow
 	// already, and would be passed again during the repair.
-	isRepairDue := st.offeredCount == 0 && !(s.unlogged.isFabricWide() && s.isInBurst(now))
+	isRepairDue := st.offeredCount == 0 && (!s.unlogged.isFabricWide() || !s.isInBurst(now))
 	if p.isReflector && !isRepairDue && now.Sub(st.pendingSince) < maxDelay && (!isDue || s.isLoading() || p.relays.postponeOffers()) {
 		p.stream.flushWithoutOffers()
 	} else if p.stream.isOfferPremature() {
