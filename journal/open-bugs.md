@@ -7,6 +7,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
+| A superseded guest becomes active after the loss of every record: a switch answers the vacancy query also without a tombstone | `lifecycle/table_loss_activates_superseded_guest` | |
 | A restarted node skips the far side of a partition | `join-waits-for-second-recovery` | |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
 | A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
@@ -47,6 +48,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
+| A released VNI leaks when it is [reused without a network](routing-isolation.md#a-released-vni-that-is-reused-without-a-network) | `recovery/partitioned_site_routes_later_tenant`, `recovery/reused_mac_is_routed_in_former_network` | |
 | Two sides give one VNI to different networks | | [each side accepts changes](routing-isolation.md#what-remains); only read |
 | A cut-off switch routes nothing for a VM that no switch in reach knows | `no-switch-confirms-the-sender` | [two histories](routing-isolation.md#a-sender-without-a-record) |
 | A subnet is added to a deleted network | | [a design limit](bugs/later-subnet-change-loses-to-earlier-one.md); only read |

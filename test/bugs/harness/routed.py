@@ -10,8 +10,8 @@ def add_network(fabric, name, l3_vni, subnet_vnis, flags=""):
         fabric.run_evpn(f"network add-subnet {name} --vni {vni} --gateway 10.0.{vni % 100}.1/24 {flags} -i inventory.yaml", 0, True)
 
 
-def attach_guest(fabric, number, rack, vni, interface=None, **settings):
-    """Return a durable managed guest with the IP 10.0.N.number and a default route. interface selects a veth pair instead of a TAP device."""
+def attach_guest(fabric, number, rack, vni, interface=None, should_wait=True, **settings):
+    """Return a managed guest, durable if should_wait, with the IP 10.0.N.number and a default route. interface selects a veth pair instead of a TAP device."""
     guest = InterfaceGuest(fabric, number, interface, has_ipv4=False, vni=vni) if interface else Guest(fabric, number, has_ipv4=False, vni=vni)
     guest.ip, guest.rack = f"10.0.{vni % 100}.{number}", rack
     guest.run_command(f"ip address add {guest.ip}/24 dev eth0")
@@ -20,6 +20,7 @@ def attach_guest(fabric, number, rack, vni, interface=None, **settings):
     device = {"interface": interface} if interface else {"tap": "eth0", "netns": guest.get_namespace_path()}
     key = {"rack": rack, "vni": vni, "mac": guest.mac}
     fabric.call_api(f"racks-{rack}", "vm/attach", {**key, "ip": guest.ip, "managed": True, **device, **settings})
-    if (state := fabric.call_api(f"racks-{rack}", "vm/wait", key)["state"]) != "durable":
+    state = fabric.call_api(f"racks-{rack}", "vm/wait", key)["state"] if should_wait else None
+    if should_wait and state != "durable":
         raise RuntimeError(f"VM {guest.mac} is {state}, expected durable")
     return guest
