@@ -28,6 +28,9 @@ func TestOnlyCurrentTableWithoutLocationAnswersVacancyQuery(t *testing.T) {
 	tombstone.Withdraw(f.edge.device.Clock.Read(f.Now), false)
 	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}})
 	expectVacancy("withdrawn", true)
+	tombstone.MAC++
+	expectVacancy("without a record", false)
+	tombstone.MAC--
 	f.reflector.IsClosed = true
 	f.RunFor(time.Second)
 	expectVacancy("cut off", false)

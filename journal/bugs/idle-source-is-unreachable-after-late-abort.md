@@ -16,3 +16,8 @@ Found by an independent tester (a model). `test/bugs/lifecycle/idle_source_is_un
 | The query of an attach | It counts a refusal each second in a rack that is at its address limit |
 
 It costs one entry per link and second for each superseded port, and keeps that port's tenant segment joined. The address of an unmanaged VM is withdrawn only by its timeout, so its idle guest waits for that.
+
+## A regression of that repair
+
+The first version also answered when the table had no record at all. A tester (a model) showed that this follows the loss of every table while the VM's rack process is down: the superseded guest became active, and sometimes kept the address
+(`lifecycle/table_loss_activates_superseded_guest`, 5 of 5 runs). Absence is no evidence, so only a tombstone gives a vacancy now. A port that cannot ask before the tombstone is collected stays superseded until its guest sends.

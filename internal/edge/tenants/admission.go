@@ -61,13 +61,14 @@ func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, query *packet.Annou
 	s.links.QueueAck(l, ack)
 }
 
-// answerVacancyQuery answers only from a current table. It counts no refusal, because the rack asks for no address.
+// answerVacancyQuery answers only from a tombstone in a current table: a missing record may have been lost with every table.
+// It counts no refusal, because the rack asks for no address.
 func (s *Set) answerVacancyQuery(now fabric.Instant, l *links.Link, key fabric.Key) {
 	if !s.IsOnline || !l.IsPermitted(key.VNI) {
 		return
 	}
 	tenant := s.Join(now, key.VNI)
-	if record, _ := tenant.Get(key.MAC); s.LookUpAddress(now, tenant, key.MAC) && record.Location() == fabric.NoRack {
+	if record, isKnown := tenant.Get(key.MAC); s.LookUpAddress(now, tenant, key.MAC) && isKnown && record.IsWithdrawn() {
 		s.links.QueueAck(l, packet.NewVacancy(key))
 	}
 }
