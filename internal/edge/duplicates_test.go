@@ -1,0 +1,58 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/codec/wire"
+)
+
+// duplicateReclaimCount is the number of reclaims that makes an address a duplicate, and starts its backoff.
+const duplicateReclaimCount = 3
+
+// reclaimManagedAddress lets remoteRack claim localAddress duplicateReclaimCount times. Each time, localRack announces
+// its superseded version after announcementDelay, and goes above the winner once the switch has rejected that.
+func (f *fixture) reclaimManagedAddress(t *testing.T, announcementDelay time.Duration) {
+	t.Helper()
+	own := localAddress
+	for index := range duplicateReclaimCount {
+		rival := own
+		rival.Rack, rival.Sequence = remoteRack, own.Sequence+1
+		f.reflector.Send(&wire.Addresses{Records: []fabric.Address{rival}})
+		f.ExchangeBytes(f.reflector)
+		f.RunFor(announcementDelay)
+		f.output = nil
+		f.announceRoute(&own)
+		f.RunFor(settleTime / 2)
+		isRejection := func(ack packet.Ack) bool { return !ack.IsAccepted && ack.WinningSequence == rival.Sequence }
+		if !slices.ContainsFunc(f.listSentPackets(packet.KindAcks), func(sent packet.Packet) bool { return slices.ContainsFunc(sent.Acks, isRejection) }) {
+			t.Fatalf("reclaim %d: no ack rejects sequence %d in favor of %d", index, own.Sequence, rival.Sequence)
+		}
+		own.Sequence = rival.Sequence + 1
+		f.announceRoute(&own)
+		f.RunFor(settleTime)
+		if !slices.ContainsFunc(f.reflector.Addresses, func(route fabric.Address) bool { return route.Sequence == own.Sequence }) {
+			t.Fatalf("reclaim %d: the routes are %+v, expected sequence %d", index, f.reflector.Addresses, own.Sequence)
+		}
+	}
+}
+
+func TestManagedReclaimsAfterProbesCountAsDuplicate(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.reclaimManagedAddress(t, settleTime/2)
+	if duplicates := f.edge.GetDuplicates(); len(duplicates) != 1 || duplicates[0].ReclaimCount != duplicateReclaimCount {
+		t.Errorf("the duplicates are %+v, expected one with %d reclaims", duplicates, duplicateReclaimCount)
+	}
+}
+
+// This is an expected failure: rejectAnnouncement counts no conflict in the inquiry round, so no backoff starts.
+func TestKnownEscapeOfManagedReclaimsFromBackoff(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.reclaimManagedAddress(t, 0)
+	if duplicates := f.edge.GetDuplicates(); len(duplicates) != 0 {
+		t.Errorf("the duplicates are %+v, so the bug is fixed: require them here, and remove its entry from docs/known-issues.md", duplicates)
+	}
+}
