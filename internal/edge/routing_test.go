@@ -205,13 +205,18 @@ func TestCutOffSwitchRoutesOnlyForSendersThatPrecedeItsIsolation(t *testing.T) {
 	f := newRoutingFixture(t, localRack)
 	f.edge.HandleDisconnect(f.Now, f.reflector.Connection)
 	f.RunFor(isolationTime)
+	frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: localMAC + 100, DestinationMAC: vrf.GatewayMAC, SourceIP: senderIP + 1, DestinationIP: receiverIP})
+	f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, frame))
+	if sent := f.findOutput(routedVNI); sent != nil {
+		t.Errorf("the switch sent %+v for a sender without a record and without LastSeen, expected nothing", sent)
+	}
 	for age, isExpected := range map[time.Duration]bool{
 		0: false, isolationTime - time.Second: false, isolationTime + timing.NetworkRecordDelay/2: false, packet.RestoredLocationEpoch: false,
 		isolationTime + 2*timing.NetworkRecordDelay: true,
 	} {
 		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
 			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, LastSeen: packet.LastSeen{Epoch: 1, LocationEpoch: age},
-			Frame: packet.AppendUDP(nil, &packet.UDP{SourceMAC: localMAC + 100, DestinationMAC: vrf.GatewayMAC, SourceIP: senderIP + 1, DestinationIP: receiverIP}),
+			Frame: frame,
 		}))
 		if isRouted := f.findOutput(routedVNI) != nil; isRouted != isExpected {
 			t.Errorf("the packet of a sender without a record, attached %v ago, is routed: %t, expected %t", age, isRouted, isExpected)

@@ -59,7 +59,7 @@ func TestMigratedGuestGetsNoBroadcastFromBeforeItsArrival(t *testing.T) {
 		// The first frame of the guest begins no further migration.
 		f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC))
 		port.frames = nil
-		for _, sentAt := range []fabric.Timestamp{racktest.WallClock.Add(-4 * time.Millisecond), racktest.WallClock, 0} {
+		for _, sentAt := range []fabric.Timestamp{racktest.WallClock.Add(-2 * time.Millisecond), racktest.WallClock, 0} {
 			lastSeen := packet.LastSeen{Epoch: 1, SeenAt: fabric.Timestamp(packet.NewSendTime(sentAt))}
 			f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, LastSeen: lastSeen, Frame: packet.AppendRARP(nil, 2)})
 		}
