@@ -32,3 +32,40 @@ and ran 28 scenarios, among them each that had left `journal/open` by then, unde
 | `timeout-arrives-after-rack-returns` | its `lost_addresses` are gone, but **it had `late_moves=1` in streams 3, 10, 15, 20 and 28.** The regression test runs only stream 0, so it is listed again |
 | 24 other moved scenarios, and `join-waits-for-second-recovery` | no violation in 30 streams |
 | `new-history-hides-copy-of-detached-rack` | `late_moves` in 8 of 30 streams at first, and in none when it left `journal/open` |
+
+## Second review: the changes since d48af563
+
+Another model that wrote none of them read each diff of an existing test, scenario, expected failure, mutant, `internal/lab` and `test/blackbox`, and four older changes.
+It did not read the new files of `test/blackbox` in full, and ran neither that harness nor the mutants. No failing scenario is deleted, no limit of `EXPECTED_FAILURES.tsv` is raised, and the open scenarios changed only in comments.
+
+| change | verdict |
+|---|---|
+| the split of `checker` and `routerCheck` | only receivers change |
+| `cross_network_pps` | stricter: a router that ignores the network now gives `tenant_leaks`. Only those packets are left out of `unicast_sent`. **A `--routing` seed has further packets, so an earlier seed that passes now proves no fix** |
+| the workload's events off the loop, the parts of a checkpoint, the emulator's cache | the same events and digests |
+| the explorer ignores the log's marks of recipients, `outputCost` and `switchIndex` | acceptable: they are an index, a budget and a search position. Two states that differ only in a wrong mark are merged, so the search may miss such a fault |
+| six rows leave `EXPECTED_FAILURES.tsv` | stricter: their tests stay, and must pass |
+| `cut-off-on-demand-switch-lacks-the-sender` leaves it, and `no-switch-confirms-the-sender` enters | stricter: the first must pass, and the second shows the remainder with a limit of 1 instead of 7 |
+| `TestCutOffSwitchRoutesNothingForUnknownSender` | its replacement had lost the frame without `LastSeen`. **Restored** |
+| `TestMigratedGuestGetsNoBroadcastFromBeforeItsArrival` | its early frame went from 2 to 4 ms before the arrival, without need. **Restored** |
+| `TestSendTimeNeverOverstatesAge` | **weaker, by design:** an age may be understated by 3.2 ms instead of 1, which is the price of dating 34 s. It still may never be overstated |
+| `TestRacksWithoutReturnsLeaveSlotsToAnother` | follows `maxHostSlots` from 1,024 to 4,096. `TestCrowdedProcessHasFewerSlots` keeps the lower bound on a crowded host |
+| `TestBulkWaitsForAcks`, `TestBurstOfOneTenantOrRackDelaysNoOther` | the same bounds, and a further case with a lower one |
+| `TestSupersededPortNeedsLaterFrameToReclaim` | as strict: exactly three vacancy queries, and still no announcement |
+| `TestRackDatesBroadcastOfPort` | one expectation is inverted, as its fix requires |
+| the tests of the flow cache and of checkpoint parts, the script of queued broadcasts, the fixtures | the same inputs and bounds |
+| the mutant `relay-keeps-a-date-from-before-a-step-back` | a unit test replaces a timing stream that no longer caught it. The scenario stays |
+| `test/blackbox`: waived deadlines, the evacuation's detach, no hops | only with `--no-deadlines`, `--overload` or `--sealing`. A default run has its former checks |
+| `test/blackbox` repeats a call after `storage_failed` | wider, also in a default run: a store that fails calls without a disk fault no longer ends the run |
+| `exempt_frame_without_lookup`, `exempt_gap_without_lookup` | **wider than the promise, open.** One unreachable reflector exempts the flows of an on-demand switch, although a switch with any reflector must deliver them. Only with `--lookups`; the lab's checker has the narrow rule |
+| `test/blackbox/smoke` no longer asserts `duplicates` | **weaker, open.** It had failed 1 of 10 runs by a bug that is fixed since. Restoring it needs some dozens of runs on saturated cores, which were not made |
+| 622e9591 | stricter: a table may drop its addresses only on demand, with a new case. An unresolved VM of the switch's own rack ends a measured move no earlier than its location epoch, which is no violation either way |
+| 3e21b6ab | renames, by a comparison of tokens, and one further import rule |
+| a start on several hosts continues after 10 s | acceptable. Every node must have its number of addresses, one host is unaffected, and no check is skipped. But the cold start's time then ends before every node is settled, and only a progress line says so |
+| `restoreLostNetworks` | acceptable: it acts only if no process and no disk has a network, which is a known issue. It would also hide a bug that erased every copy before the start of a reflector; nothing counts its uses |
+
+`TestOneMACAliveOnTwoRacks` is deterministic: 40 runs gave the same counts, and one kind of VM is at the limit of 20. With `-script-seed` 2 to 21, seeds 3, 13, 16 and 19 count 21.
+`TestKnownEscapeOfManagedReclaimsFromBackoff` now shows that bug. With `current.round != 0` in `rejectAnnouncement`, its reclaims count and seeds 1 to 21 pass. Nothing else was run with that change, so it is not made.
+
+A search for repeated runs of six lines in the Go code outside tests found 101 pairs, of which two are literal: the opening of a container in two commands of `evpn-cni`, and the first fields of two `Status` types.
+The others that were read have only a shape in common: fields, constants and command definitions.

@@ -7,12 +7,10 @@
 | `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | joins wait for an absent reflector, after the others have [lost their tables](../bugs/k08-recovery-skips-source-after-brief-heal.md) |
 | `join-waits-for-lossy-side` | a join waits for [each side of a partition](../bugs/join-in-mesh-partition-uses-old-location.md) of the mesh |
 | `discarded-disk-serves-before-the-rack-announces` | joins wait for the [verdicts on an old disk](../collection-evidence.md#what-remains) |
-| `deleted-address-returns-from-old-disks`, `deleted-address-returns-from-a-gap`, `denial-precedes-route-of-moved-address` | [old records without evidence](../collection-evidence.md#what-remains) |
-| `join-skips-side-between-two-partitions` | a [skipped source](../collection-evidence.md#what-remains) |
-| `timeout-precedes-the-address-timeout` | [not found](../collection-evidence.md#fresh-seeds) |
+| `denial-precedes-route-of-moved-address` | [old records without evidence](../collection-evidence.md#what-remains) |
 | `timeout-arrives-after-rack-returns`, `deleted-address-returns-at-restarted-switch`, `reflector-serves-without-copy-of-restarted-peer` | [starting switches, and a denial of a moved VM](../asked-racks-and-dropped-copies.md) |
 | `siblings-restart-in-control-partition` | siblings that restart in a partition do not know each other, and relay no announcement |
 | `reconnection-at-long-round-trip`, `split-rack-announces-on-one-link`, `last-known-path-with-slow-reflectors`, `rack-prefers-slow-switch-without-path`, `failover-at-long-round-trip`, `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | [missed deadlines](../bugs/open-forwarding-deadlines.md), K49 to K60 |
-| `time-jumps-back-after-holdover` | [K3](../bugs/k03-fabric-time-jumps-back.md): no node has kept fabric time |
 | `no-switch-confirms-the-sender` | a cut-off switch [routes only for a sender that some switch in reach knows](../routing-isolation.md#a-sender-without-a-record) |
+| `burst-on-crowded-host-is-deferred`, `withdrawal-waits-for-run-queue` | a long run queue; each file's comment has the cause |
 | any other | [wrong answers of random seeds](../bugs/untraced-wrong-answers.md) |
