@@ -7,7 +7,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A superseded guest becomes active after the loss of every record: a switch answers the vacancy query also without a tombstone | `lifecycle/table_loss_activates_superseded_guest` | |
 | A restarted node skips the far side of a partition | `join-waits-for-second-recovery` | |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
 | A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |

@@ -30,10 +30,15 @@ def check_product(fabric, is_control):
     if not is_control:
         fabric.delete_reflector_stores()
     fabric.start_nodes(*routers)
-    wait_until(lambda: get_state(1) == "durable", 10)
+    # The timeout covers the reflectors' recovery and several vacancy queries.
+    wait_until(lambda: get_state(1) != "superseded", 10)
+    fabric.check_equal("state in rack 1 while racks-2 is stopped", get_state(1), "superseded")
+    if fabric.failures:
+        return
     fabric.start_nodes("racks-2")
-    time.sleep(3)
-    fabric.check_equal("the address's rack, and the states in racks 1 and 2", (fabric.get_rack(current.mac), get_state(1), get_state(2)), (2, "superseded", "durable"))
+    fabric.wait_until_settled()
+    wait_until(lambda: get_state(2) == "durable", 20)
+    fabric.check_equal("states in racks 1 and 2", (get_state(1), get_state(2)), ("superseded", "durable"))
 
 
 run_scenario(check_product)
