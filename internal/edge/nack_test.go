@@ -83,3 +83,19 @@ func TestCutOffSwitchDoesNotRevertCopyToTheRackOfItsOriginal(t *testing.T) {
 		t.Errorf("tunneled %+v with the drops %v, expected only a drop for the lack of a next hop", sent, f.edge.device.Drops)
 	}
 }
+
+// A sibling has steered the frame to this switch, whose newer record names a rack that it may not tunnel to.
+func TestRedirectedFrameForMovedVMReleasesItsCopy(t *testing.T) {
+	const ingressRack = remoteRack + 100
+	for sourceRack, description := range map[fabric.RackID]string{ingressRack: "bridged", fabric.NoRack: "routed"} {
+		f, id := newConvergedFixture(t), packet.CopyID{Switch: remoteSwitch.RouterID, Number: 1}
+		f.injectDatagram(node.DataChannel, remoteSwitch.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindUnicast, Sender: remoteSwitch.RouterID, Ingress: remoteSwitch.RouterID + 100, VNI: testVNI, SourceRack: sourceRack, Rack: localRack,
+			Sequence: remoteAddress.Sequence - 1, IsRedirected: true, CopyID: id, Frame: newFrame(otherMAC, remoteMAC),
+		}))
+		nacks := f.listSentPackets(packet.KindNack)
+		if len(nacks) != 1 || nacks[0].CopyID != id || nacks[0].Target != remoteRack || nacks[0].ExcludedRack != localRack {
+			t.Errorf("%s frame: sent the Nacks %+v, expected one for %+v with Target %d and ExcludedRack %d", description, nacks, id, remoteRack, localRack)
+		}
+	}
+}

@@ -38,11 +38,20 @@ func (f *Forwarder) getDestinationRack(record *fabric.Address) fabric.RackID {
 func (f *Forwarder) ResolveUnicast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) bool {
 	f.Observer.ObserveFrame(now, p.Frame)
 	f.paths.ReportBadLink(now, sender, p.Rack, p)
-	if f.updateDestination(p); p.CopyID.Switch != 0 && f.migrations.isOnlyPathThroughIngress(p) {
+	previousRack := p.Rack
+	f.updateDestination(p)
+	switch {
+	case p.CopyID.Switch == 0:
+		return true
+	case f.migrations.isOnlyPathThroughIngress(p):
 		f.RouteNack(now, p.CopyID, p.Rack, p.SourceRack)
-		return false
+	case p.IsRedirected && p.Rack != previousRack && p.Rack != p.SourceRack && f.links.Find(p.Rack) == nil:
+		// p may take no further tunnel, but its copy may.
+		f.RouteNack(now, p.CopyID, p.Rack, previousRack)
+	default:
+		return true
 	}
-	return true
+	return false
 }
 
 // updateDestination overrides the rack of p if this switch has a newer record.
