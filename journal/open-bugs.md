@@ -71,7 +71,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 |---|---|---|
 | A guest loses frames in its TAP device | | only read |
 | [A migrated guest reads a long-delayed broadcast twice](bugs/migrating-guest-gets-broadcast-twice.md#on-a-saturated-host) | `lifecycle/broadcast_older_than_send_time_arrives_twice` | delays below 34 s: seen only in `test/blackbox` without idle cores |
-| A routed packet is lost in a prepared migration | | once in `test/blackbox --routing`, seed 9511, with 0.5 idle cores. It records no hops of routed packets |
 | [A duplicate's reclaim can escape the backoff](feed-interval.md#wrong-guesses) | | traced once, under a timing that no test has now |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |

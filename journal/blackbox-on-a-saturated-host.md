@@ -1,0 +1,44 @@
+# The black-box test before release 0.4, and on a saturated host
+
+## Ten fresh seeds
+
+`blackbox --seed N` with the defaults, at 511b006c, one at a time on 8 cores of a busy host. Eight runs had no violation, and none had a wrong answer.
+
+| seed | violations | cause |
+|---|---|---|
+| 9610, 9612 to 9614, 9616 to 9619 | none | |
+| 9611 | 8 `late_moves` | [K50](bugs/open-forwarding-deadlines.md): a partition split two racks, and their announcements took the link to switch 13 on the far side. The near side had the three VMs about 0.2 s after the heal. The test exempts that, but counts no switch that restarted within 10 s as a link. With `--restart-grace 2s` the record has no violation |
+| 9615 | 5 `late_broadcasts`, 2 `late_withdrawals` | All within 1.5 s in which the host had about 200 runnable threads, the run 1.3 idle cores, and the harness itself stalls of up to 76 ms. A concurrent run on other cores stalled at the same time. The withdrawals took 533 and 607 ms |
+
+## Saturation
+
+On 4 cores the test has under 1 idle core. Seeds 9600 to 9602 had 266, 10 and 51,041 violations there. Their records were not kept, so 9602 ran again, and had 67,331.
+
+| counter | what the record shows |
+|---|---|
+| 32 `lost_addresses` | Lateness. No switch had ever had the row. Each had lost its sessions to false detections, which the checker does not know of. Two switches lacked a row for 51 s, until the load ended |
+| 947 `final_mismatches` | Lateness. Next hops, and so the designated forwarders, had not returned 5 s after the last fault. No address was wrong |
+| 94 `wrong_states` | Lateness. Each was `pending` |
+| 211 `isolated_drops` | Not traced one by one. The switches logged 1,015 link failures, nearly all false |
+| 27 `loops` | A bug, below |
+
+With `--no-deadlines`, the same seed on 4 cores converged and had no violation.
+
+## A copy followed its original
+
+Switch 13 had a record that was several moves old, and tunneled a frame to 17 for rack 26. That redirected it to rack 32, whose `Nack` named rack 25.
+By then 13 was cut off and had lost its link to 25, so it fell back to its own record as the last known path, and sent the copy to 17 for rack 26 again.
+A released copy keeps the original's sequence, so a record with that sequence is no longer a fallback for it. No rack got a frame twice.
+
+## A steered frame was lost in a prepared migration
+
+Seed 9511 with `--routing` lost one routed packet without a fault. The test records no hops of such packets, so a modified copy did, at 8 times the packet rate and with 377 migrations in 60 s.
+It lost 2 of 61,523 packets, both bridged. So my guesses were wrong that routing, or a sender in the destination rack, was the cause.
+
+Both went from the ingress to a switch of the source rack, which sent them on to its sibling: queues make a link look slow or failed. The sibling had a newer record, provably in one case.
+A redirected frame may take no further tunnel, so the sibling dropped it, although a copy was retained. In 9511 one of the source rack's two switches also showed the record 50 ms before the other. That it was the same case is an inference.
+
+| option | |
+|---|---|
+| Ignore the newer record, and let the source rack return the `Nack` | Not built. It needs that rack's link, and delivers into a rack that the switch knows to be outdated |
+| **The switch returns the `Nack` itself** | Chosen. It changes only frames that were dropped. The same run then lost none of 65,322 packets in 393 migrations, which alone proves little. A unit test shows the old behavior |
