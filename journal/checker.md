@@ -109,3 +109,6 @@ The last row was a surprise. The profile blamed an `append`, but reading a fresh
 
 Alternately on 32 cores, three runs each: 28.5, 29.9 and 26.0 s with 7.2 to 7.3 GB before; 11.2, 11.1 and 9.2 s with 5.1 to 5.5 GB after. The counters were identical.
 A third of the rest is decoding and parsing the logs, and no other function has over 10%. Keeping every switch's table from the start would be simpler, but a run without a search for a copy would pay for it.
+
+At ea0524e7: the check of a full-size history with two restarts of all reflectors and one of a site takes 9 to 11 s on 32 cores, or 40 s on 4. Its peak RSS is
+5.2 GiB, of which 1.6 GiB are the mapped logs.

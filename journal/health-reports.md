@@ -90,3 +90,16 @@ The refusals are sent once, so a lost datagram leaves its VMs `durable` until th
 
 Freeing a query's slot after 8 ms instead of 20 was tried on `BenchmarkStatusOfReferenceFabric`: 1.62 to 1.68 s against 1.59 to 1.65 s on 8 cores, three alternating runs each. It stays at 20.
 With the client and 2,314 servers on two cores, both report live nodes as silent.
+
+## The page of 1,536 nodes at 37e916ca
+
+With 1,536 mock nodes that use mutual TLS and answer after 80 ms, on two cores of an AMD EPYC VM that they share with the server
+(`go test ./test -run TestPageOfReferenceSize -v`):
+
+| request | healthy | one site unreachable | CPU time of `evpn web` |
+|---|---|---|---|
+| the first, with every TLS handshake | 1.3 s | | 1.3 s |
+| a refresh of the page (slowest of two or three) | 0.72 s | 1.34 s | 0.3 s, and 21 ms in Chromium |
+| a scrape (one run) | 0.87 s | 1.48 s | 0.5 s |
+
+At aaaa885b, on four cores of a busier host, a scrape took up to 1.3 and 1.8 s, for 4.1 MiB. `docs/operations.md` has that table. The two were not run alternately.

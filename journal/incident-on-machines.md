@@ -6,7 +6,7 @@ The lab's checker needs a lab, whose set of nodes is fixed. So two small program
 network namespace on each machine, and reports gaps and duplicates in numbered unicasts and broadcasts. `incident/mover.go` migrates 500 managed VMs through
 the admin API, asks every switch one second later, and every node at the end. They would miss a loop that delivers nothing twice, and a stale location that lasts less than a second.
 
-`docs/incidents.md` describes the machines and the load. They had no systemd, so each node ran under `setpriv` with the user and capabilities of its rendered unit.
+The last section describes the machines and the load. They had no systemd, so each node ran under `setpriv` with the user and capabilities of its rendered unit.
 The model that wrote the page also followed it.
 
 | | first run | second run | third run |
@@ -42,3 +42,20 @@ The third run was needed because the second had not changed any code in its upgr
 
 In the third run one attach got EOF from a rack process that was restarting, and succeeded when it was repeated in another rack. The machines had no udev, so `/dev/net/tun` was for root only,
 which the deployment page now mentions.
+
+## The machines, and the third run
+
+The steps of `docs/incidents.md` at d7e8de1, on 12 machines with 2 cores each (AMD EPYC VMs, in three sites 20 to 60 ms apart, over tunnels whose speed varies), with 6 reflectors, 12 switches,
+24 racks and 12,500 VMs. One machine was destroyed, and a 13th replaced it. The load was 40 migrations a second, and 12 real guests that each sent 50 unicasts a second to
+every other and 50 broadcasts, with the programs in `incident/`. One run, without systemd and without the lab's checker:
+
+| step | time | longest gap in a flow |
+|---|---|---|
+| the machine dies | | 101 ms |
+| `show status` | 1.0 s | |
+| `retire` of a reflector, a switch and two racks | 8.8 s | none |
+| `config apply` with the replacements | 4.7 s | none |
+| `restart --all` of 30 nodes to another build | 33 s | none for reflectors and switches; 428 ms for rack processes |
+
+None of 1.5 million datagrams arrived twice. One second after each of 3,798 moves, every switch that answered had the new location, except those that had just started or were not admitted yet.
+With one site cut off, ten queries took 0.2 to 1.0 s, and `config diff` 1.5 s (slowest of three).

@@ -57,3 +57,8 @@ Of a switch's 2.5 MB, the imports explain 0.6 and the buckets 0.45. No other fie
 returns to the system and the load touches again. That was not measured. The headroom is now 2 MiB (`process-memory.md`). These changes were measured without another run at full size.
 
 A switch with `import: all` still keeps about 250 bytes for each tenant segment that has become empty.
+
+## The size of the run
+
+At 9cbf15b5, `scenarios/bilvane-soak.yaml` grew the switches' tables by 5% in its 30 minutes. The history grew by
+about 5 MiB/s, to 9 GiB. The check started after the nodes had stopped, and needed about 18 GiB besides the history.

@@ -63,3 +63,8 @@ Nine namespaces on a bridge with MTU 1500, monotonic clocks 1,000 s apart, 24 sw
 once on one machine. The kernel had no netem, so there was no real delay. Clock error was at most 0.16 ms, and no namespace
 created an IP fragment. No external fault: pass. One host cut off for 3 s: pass. One host lost with its rack process:
 incomplete, with no violation.
+
+## The cost of reducing
+
+At 889b574a: the 948 MiB of logs of one single-machine run of `scenarios/bilvane.yaml` reduce to 22.9 MB. On 8 cores of an AMD EPYC VM,
+reducing all of them takes 5 s, and restoring and checking them 15 s.

@@ -52,3 +52,24 @@ The two changes were not measured apart, and the last row shows the noise.
   end of the range. The search now holds a lock.
 - Removing and restoring 4 links and a reflector with `config apply` on 16 switches lost none of 57,073 unicast packets.
   The checker counts those sessions and links as 30 false detections, since no fault explains them.
+
+## The time of each command at e771d40e
+
+Measured on one 32-core AMD EPYC VM that also runs the reference fabric (1,500 switches, 1.8 million addresses) at 400 moves/s,
+with `evpn lab run SCENARIO --during scripts/time-commands`. `SCENARIO` is `scenarios/bilvane.yaml` without its faults.
+
+| command | slowest of three |
+|---|---|
+| `locate` by MAC, by IP, and with `--all` | 205, 265, 503 ms |
+| `show status`, `peers`, `bfd`, `duplicates`, which ask every switch | 325, 439, 401, 320 ms |
+| `show es`, `mac`, `vni`, `routes`, `links` | 186, 158, 340, 297, 189 ms |
+| `show es`, `df`, `mac` for a rack of 20,000 VMs | 56, 375, 86 ms |
+| `trace` of a unicast, and of a broadcast in the largest tenant segment | 155, 232 ms |
+| `drain` of a switch, with its 500 ms wait, but without asking the other switches (one run) | 694 ms |
+| `restart` of 8 switches, likewise (one run) | 2.7 s |
+
+While the read-only commands ran back to back, each second's slowest move took 90 to 172 ms, against 83 to 126 ms in the
+last 24 s without any. No promise was violated. The host also stalled once before the first command, with a 416 ms move and false detections.
+
+On 150 switches and 8 reflectors, `restart --all --parallel 16` took 37 s. Without moves it lost none of 371,451 unicast
+packets, and at 100 moves/s it violated no promise.

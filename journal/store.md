@@ -150,3 +150,14 @@ The load delivers parts of about 16,384 addresses, each with whole tenant segmen
 records of one commit, like an old disk, so the caller is only told that the rest is missing.
 
 The cost is format 2, which an older build refuses. The conversion is in place, and was tested with a write failure at each step, on a store that 83e89df's reflector wrote.
+
+## The reference table at 1c0f3612
+
+On a 32-core AMD EPYC VM with `GOMAXPROCS=4`, `go test ./internal/sys/store -run '^$' -bench Reference` gives for 1.8 million addresses:
+
+| order of arrival | commit | read at start |
+|---|---|---|
+| by tenant segment | 0.47 s | 0.23 s |
+| random | 1.1 s | 0.39 s |
+
+`docs/configuration.md` has the same at 2c38f4e1, on another VM.

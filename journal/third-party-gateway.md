@@ -57,3 +57,5 @@ undo the faster one, and the loss of one session would withdraw everything. So:
 
 Per-ES withdrawals are exported before any address. Each exported route is its own UPDATE. Sharing all 1.8 million addresses of the reference
 fabric would take about 1 GB by extrapolation; that was not run. Without the setting the gateway is a nil pointer.
+
+Before 0.3, the benchmarks translated 200,000 addresses in 0.7 to 0.9 s, at about 600 bytes each. At 2c38f4e1, on another VM, an export took 0.62 to 0.74 s and 657 bytes each, and an import 0.50 to 0.61 s and 623 bytes.

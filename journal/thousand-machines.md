@@ -1,6 +1,6 @@
 # From 96 machines to 1,000
 
-`docs/multi-host.md` has the machines and the current figures. Every figure here is from one run.
+[A later section](#the-reference-scenario-on-12-to-1000-machines) describes the machines. Every figure is from one run, of a commit before 0.3.
 
 ## Six faults from outside, on 96 machines
 
@@ -44,7 +44,7 @@ Two alternatives ran in the simulator: 32 switches, 80 ms between sites, four pa
 
 | design | withdrawal max, ms | outage max, ms |
 |---|---|---|
-| today | 89, 91, 85 | 200, 200, 202 |
+| unchanged | 89, 91, 85 | 200, 200, 202 |
 | a reflector unlists a switch after 112 ms of silence instead of 150, with no allowance for load | 73, 82, 82 | 191, 200, 196 |
 | `bfd_interval` of 25 ms | 79, 86, 91 | 116, 121, 125 |
 
@@ -54,7 +54,7 @@ Neither meets the target. The first gains 9 ms on average, and two lost packets 
 
 By reasoning from the measurements above, for 15,000 switches, 120 sites, 18 million addresses and 4,000 moves/s.
 
-| limit | today | at 10 times | design |
+| limit | at the reference size | at 10 times | design |
 |---|---|---|---|
 | A move goes to every switch that imports its tenant segment, on three feeds | 33 MB/s in all; per switch it grows with the largest tenants | 100 times the bytes, and 4,000 changes/s on each switch | Import the few largest tenant segments on demand: subscribe to a MAC at first use, and let its old rack redirect meanwhile. Send standby feeds digests instead of changes |
 | Every switch holds every attachment | 9,000 records; a lost host changes 150 | 90,000 records, and 10 times the failures to 10 times the sessions | Subscribe to racks with the tenant segments. Flood only the set of reachable switches, one bit each |
@@ -97,3 +97,53 @@ One run each. The hosts of reflectors and racks had 3 cores.
   A faster load of tables and the queue of joins (`scaling-dimensions.md`) landed between the two runs too, and the VMs differed.
 - **The late broadcast** of each run is exactly two lost packets under 1% loss, 1.1 and 1.2 s apart, in a rack that was due no other. `closed-excuses.md` explains why it stays counted.
 - The false detections were not attributed.
+
+## The reference scenario on 12 to 1,000 machines
+
+Each column is one run on AMD EPYC VMs, whose speed differs by up to a factor of two. Their network is a user-space tunnel with MTU 1500, which carries
+a few hundred Mbit/s per host and uses its cores. The 12 sites share four or five zones that are 10 to 80 ms apart (round trip).
+`site_rtt` is 0, `path_asymmetry` is 2ms, and the commands are those of `docs/multi-host.md`.
+
+| machines | 12 | 96 | 96, smaller | 1,000 | 12, one zone 150 ms away |
+|---|---|---|---|---|---|
+| hosts of switches | 12 of 8 cores | 60 of 4 cores | 60 of 2 cores | 963 of 1 core, 1 of 4 | 12 of 8 cores |
+| hosts of reflectors; of racks | the same | 24; 12, of 4 cores | 24; 12, of 4 cores | 24; 12, of 4 cores | the same |
+| switches per host | 125 | 25 | 25 | 1 or 2 | 125 |
+| commit | 6658a00 | 6658a00 | d55737c | 74a6c8c | 6658a00 with bd80a9f |
+| violations | 0 | 0 | 0 | **19 `final_mismatches`** | 0 |
+| startup, s | 70 | 39 | 80 | 158 | 50 |
+| move p50 / p99 / max, ms | 82 / 119 / 239 | 84 / 115 / 176 | 88 / 133 / 303 | 91 / 209 / 411 | 122 / 142 / 181 |
+| move p99 during a resync, ms | 137 | 119 | 192 | 178 | 146 |
+| detection to last switch, max, ms | 135 | 103 | 136 | 187 | 188 |
+| outage, max, ms | 186 | 188 | 189 | 188 | 267 |
+| false detections | 11 | 0 | 233 | 4,105 | 15 |
+| CPU of all nodes per switch, millicores | 12.6 | 12.8 | 13.0 | 15.9 | 13.1 |
+| RSS of the median switch, MB | 47 | 47 | 46 | 47 | 47 |
+| reduced histories, MB | 22 | 23 | 24 | 27 | 23 |
+
+The outage meets its target of 250 ms above the largest one-way delay. Move p99 misses the target of 50 ms above that delay, and detection to the last switch that of 30 ms.
+A move between distant zones that joins a tenant segment, or is batched for up to 42 ms, uses the margin. At 6658a00 the longest withdrawals are those of paused switches, which each reflector must detect
+itself, and failed links take 44 to 68 ms. On the smaller hosts a paused switch takes up to 77 ms, and one link took 136.
+
+On 1,000 machines all five promises held. The mismatches are three pairs of hosts that did not use each other as next hops, and the network's own monitoring
+listed each pair as unreachable from before the load until after it. A UDP probe between all hosts lost up to 0.7% a second during the load, with round trips of up to 3.7 s.
+
+## The six faults, one by one
+
+The reference load for 100 s on 96 machines, in one run at 91dfaaa. Each of 60 machines of 2 cores has 25 switches, and those of the reflectors and racks have 3 cores.
+Startup takes 64 s, and the reduced histories 47 MB. There is no wrong answer, no late move and 1,674 false detections.
+
+| fault | move max, ms | last table, s | `recovery_s` |
+|---|---|---|---|
+| a site is cut off for 5 s, and heals | 849 | | 1.7 |
+| 1% loss on every host for 10 s | 342 | | 0 |
+| a host of 25 switches is cut off silently, loses power, and restarts 5 s later | 178 | 7.1 | 7.1 |
+| a reflector's host loses power, and restarts with an empty disk | 252 | 2.0 | 0 |
+| all reflectors' hosts lose power for 4 s | 305 | 3.4 | 3.6 |
+| the wall clocks of 40 hosts step by 30 s, forwards or backwards | 163 | | |
+
+The maximum covers the switches that a move could reach, whereas `recovery_s` exempts none.
+
+**The run has one `late_broadcasts`,** during the loss. A rack lost two background broadcasts that were sent 1.2 s apart, and no other was due there between them. Broadcasts are not resent, so this can happen at any rate of loss.
+
+The restarted host has little margin: its switches merge 18 million records on about one core, because the tunnel takes the rest. In a run at f5ededd, on other VMs, its last table took 10.2 s, against the limit of 10 s.

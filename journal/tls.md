@@ -44,3 +44,5 @@ that other work shared. Both kept every promise. The latencies differ by the hos
 | move p99 | 58.6 ms | 36.9 ms |
 | switch RSS, median | 29.1 MB | 29.5 MB |
 | CPU | 3.5 cores | 4.0 cores |
+
+At d9c25317, on another VM than that of `docs/security.md`, the benchmarks gave 1.8 ms per handshake, 1.3 µs per record of 200 bytes and 1.0 GB/s, for both ends together.
