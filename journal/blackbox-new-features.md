@@ -1,6 +1,6 @@
 # The black-box test of overload, lookups, routing, port policy, sealing and watch
 
-A model that wrote none of the product compiled these promises from the brief and the manual, and extended [`test/blackbox`](../test/blackbox/README.md) to check them.
+A model that wrote none of the product compiled these promises from the requirements and the manual, and extended [`test/blackbox`](../test/blackbox/README.md) to check them.
 It read product code only to explain a violation. [The earlier list](promise-list.md) still holds, and its checks run in the same record.
 
 ## Promises

@@ -4,9 +4,9 @@ The end of promise-list.md lists 14. Each was checked against the code.
 
 | # | subject | right | change |
 |---|---|---|---|
-| 1 | scope of the promises | both: the README abbreviates the brief | the README links the definitions, and its known issues list each difference from the brief |
+| 1 | scope of the promises | both: the README abbreviates the requirements | the README links the definitions, and its known issues list each difference from the requirements |
 | 2 | convergence | 5 s, and 10 s after a restart begins | guarantees.md says both. No test has required 5 s from a restart |
-| 3 | overload | both: guarantees.md says what the product does, and the checker still counts it on real processes | a known issue, since the brief has no such exception |
+| 3 | overload | both: guarantees.md says what the product does, and the checker still counts it on real processes | a known issue, since the requirements have no such exception |
 | 4 | suspended sessions | protocol.md | architecture.md |
 | 5 | standby feeds | protocol.md | architecture.md |
 | 6 | admin connections | 512 | security.md |

@@ -5,7 +5,7 @@ The client is not in the repository. Other work kept the load average of the 32-
 
 ## Promises
 
-From the brief, `README.md`, `docs/guarantees.md` and `docs/checker.md`.
+From the requirements, `README.md`, `docs/guarantees.md` and `docs/checker.md`.
 
 | promise | how the client decides it |
 |---|---|

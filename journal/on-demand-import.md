@@ -24,7 +24,7 @@ Sharing resolved keys between siblings would close most of that, and is not buil
 - **A table that grows past the threshold becomes partial.** In a cold start every tenant segment is joined while it is small. The switch drops the inherited records once all its reflectors have them.
   At first only a reflector's answer converted a table, and one seed never converged, because that reflector had fewer records than the switch.
 - **The reflector filters the stream** by hashes of keys. Fan-out was 11 to 15% of a reflector with 375 sessions, which bounds the gain. A rack's first address always passes, for the hosting racks.
-  In the cluster's profile, one filter lookup per change and session took 26% of a reflector. A count of the filters per key now answers most changes with one lookup. The gain is not measured.
+  In the profile of a run on many machines, one filter lookup per change and session took 26% of a reflector. A count of the filters per key now answers most changes with one lookup. The gain is not measured.
 - **A loading reflector defers its comparisons with these switches.** Each costs a lookup per key, and the offers after the load repeat it. Joins are answered as before.
 - **Hosting racks are kept per reflector.** Dropping the inherited records once lost a rack that an offer had confirmed, and no list of racks had named yet.
 - **No eviction.** A key stays until the switch leaves. Evicting needs the proof that leaving needs, per key.

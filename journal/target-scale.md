@@ -65,8 +65,6 @@ The run of `where-the-time-goes.md` did not repeat on another 53 VMs. With busy 
 
 So the machines explain at least part of the difference, and a regression is neither shown nor excluded. The lesson is the margin: a few slow machines among 53 turn a p99 of 0.4 s into one of 38 s, although 57% of all cores were idle.
 
-All runs of this entry took about 710 core-hours.
-
 ## The second question
 
 One reflector's fan-out can be measured alone, but not what stalls it when 47 others and 375 switches all have bulk work for it. **With one reflector per site and `import: on_demand`, which steps of the loop outlast a detection time,

@@ -1,6 +1,6 @@
 # K19: no aging while a reflector is absent
 
-Promise: C33, which documents this limit; the brief sets no aging deadline.
+Promise: C33, which documents this limit; the requirements set no aging deadline.
 
 Trigger: reflector-2 stops, switch-1 restarts, and an unmanaged VM is detached, with `address_timeout: 2s`.
 
