@@ -2,7 +2,6 @@ package edge
 
 import (
 	"testing"
-	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
@@ -61,26 +60,6 @@ func TestCopyIsNotTunneledToTheRackOfItsOriginal(t *testing.T) {
 		if sent := f.listSentPackets(packet.KindUnicast); len(sent) != expectedCount {
 			t.Errorf("tunneled %+v for the target %d, expected %d frames", sent, target, expectedCount)
 		}
-	}
-}
-
-// The switch's own record has named the rack of the original, so it is no last known path for the copy.
-func TestCutOffSwitchDoesNotRevertCopyToTheRackOfItsOriginal(t *testing.T) {
-	const unreachableRack, redirectedRack = remoteRack + 100, remoteRack + 101
-	f := newConvergedFixture(t)
-	f.edge.HandleDisconnect(f.Now, f.reflector.Connection)
-	f.RunFor(5 * time.Second)
-	f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindMigration, Rack: localRack, Target: localRack, Key: remoteAddress.Key}))
-	f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC)))
-	sent := f.listSentPackets(packet.KindUnicast)
-	if f.edge.device.IsOnline || len(sent) != 1 || sent[0].CopyID.Switch != self.RouterID {
-		t.Fatalf("IsOnline is %t and the switch sent %+v, expected false and one frame with a retained copy", f.edge.device.IsOnline, sent)
-	}
-	f.injectDatagram(node.DataChannel, remoteSwitch.Address, packet.Append(nil, &packet.Packet{
-		Kind: packet.KindNack, Sender: remoteSwitch.RouterID, CopyID: sent[0].CopyID, Target: unreachableRack, ExcludedRack: redirectedRack,
-	}))
-	if sent = f.listSentPackets(packet.KindUnicast); len(sent) != 0 || f.edge.device.Drops[node.DropNoNextHop] != 1 {
-		t.Errorf("tunneled %+v with the drops %v, expected only a drop for the lack of a next hop", sent, f.edge.device.Drops)
 	}
 }
 

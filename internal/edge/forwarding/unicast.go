@@ -136,10 +136,7 @@ func (f *Forwarder) forwardWithoutPath(now fabric.Instant, rack *paths.Rack, p *
 // newer one. That is its last known path, and the VM may have returned there.
 func (f *Forwarder) revertDestination(now fabric.Instant, p *packet.Packet, reason node.DropReason) {
 	if tenant := f.tenants.Find(p.VNI); tenant != nil && f.HasTable && !f.IsOnline {
-		record, _ := tenant.Get(packet.GetDestination(p.Frame))
-		// The original of a released copy has followed the record with p.Sequence, so the copy would repeat its path.
-		isPathOfOriginal := p.ExcludedRack != fabric.NoRack && record.Sequence == p.Sequence
-		if record.Location() != fabric.NoRack && record.Rack != p.Rack && record.Rack != p.ExcludedRack && !isPathOfOriginal {
+		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Location() != fabric.NoRack && record.Rack != p.Rack && record.Rack != p.ExcludedRack {
 			p.Rack, p.Sequence = record.Rack, record.Sequence
 			f.ForwardUnicast(now, p, now)
 			return
