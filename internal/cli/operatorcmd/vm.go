@@ -266,7 +266,7 @@ func (options *vmOptions) addSearchFlag(command *cobra.Command) {
 func (options *vmOptions) searchPorts(command *cobra.Command, filter api.VMFilter) (operator.PortAnswers, error) {
 	ports, err := options.nodes.SearchPorts(command.Context(), operator.PortSearch{Filter: filter, KnownRacks: []fabric.RackID{options.vm.Rack}, ShouldAskAll: options.shouldAskAll})
 	if err == nil && ports.IsPartial {
-		command.PrintErrf("asked %d of %d rack processes, by the reflectors' records; --all-racks also finds an inactive or superseded port in another\n",
+		command.PrintErrf("asked %d of %d rack processes, by the reflectors' records; --all-racks also finds a port that is not durable in another\n",
 			len(ports.Hosts), options.nodes.Inventory.CountRackProcesses())
 	}
 	return ports, err

@@ -18,7 +18,7 @@ type PortSearch struct {
 	Filter api.VMFilter
 	// KnownRacks are asked in any case.
 	KnownRacks []fabric.RackID
-	// ShouldAskAll also finds an inactive or superseded port that no record leads to.
+	// ShouldAskAll also finds a port that no record leads to: one in any state but durable.
 	ShouldAskAll bool
 }
 
