@@ -24,11 +24,22 @@ On 4 cores the test has under 1 idle core. Seeds 9600 to 9602 had 266, 10 and 51
 
 With `--no-deadlines`, the same seed on 4 cores converged and had no violation.
 
+The build before this release's last changes, d48af563, also fails there, with the same kind of `lost_addresses`. But it misses fewer deadlines, and the cause of that is not traced.
+
+| seed 9602 on 4 cores | violations at d48af563 | violations now | p99 of a move, ms |
+|---|---|---|---|
+| one after the other | 20,480 | 67,331 | 3,953 and 9,094 |
+| concurrently | 1,551 | 12,658 | 1,719 and 3,615 |
+| concurrently, with the cores swapped | 92 | 569 | 860 and 1,192 |
+
 ## A copy followed its original
 
 Switch 13 had a record that was several moves old, and tunneled a frame to 17 for rack 26. That redirected it to rack 32, whose `Nack` named rack 25.
 By then 13 was cut off and had lost its link to 25, so it fell back to its own record as the last known path, and sent the copy to 17 for rack 26 again.
-A released copy keeps the original's sequence, so a record with that sequence is no longer a fallback for it. No rack got a frame twice.
+No rack got a frame twice, and the path is finite. **It is open.**
+
+`ablations/copy-without-fallback.patch` excludes the record that the original has followed, and has a unit test. It passed `TestScenarios`, and 600 random seeds as before, but was reverted:
+in `released-copy-into-source-rack.yaml` the VM has returned to that record's rack, so the drop violates promise 5. A repair must reach that rack through another switch.
 
 ## A steered frame was lost in a prepared migration
 
@@ -42,3 +53,8 @@ A redirected frame may take no further tunnel, so the sibling dropped it, althou
 |---|---|
 | Ignore the newer record, and let the source rack return the `Nack` | Not built. It needs that rack's link, and delivers into a rack that the switch knows to be outdated |
 | **The switch returns the `Nack` itself** | Chosen. It changes only frames that were dropped. The same run then lost none of 65,322 packets in 393 migrations, which alone proves little. A unit test shows the old behavior |
+
+## An ARP reply is lost in a pause
+
+That second run had 4 `packet_losses` of another kind: an ARP request had no reply. The guest stopped 2 to 31 ms after each.
+A switch writes its reply straight to the link (`learning/resolve.go`), without a copy, so a stopped port drops it. The guest's next request is answered. Open, and traced only by these times and by reading.

@@ -19,6 +19,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A silent move of a declared IP | none | a [design limit](silent-ip-moves.md#the-first-answer) |
 | Wrong answers in dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
+| [A copy follows its original](blackbox-on-a-saturated-host.md#a-copy-followed-its-original) | | its unit test is in `ablations/copy-without-fallback.patch`; no simulated run has shown it |
 
 ## A wait can be long
 
@@ -76,6 +77,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |
+| [A switch's ARP reply for a paused guest](blackbox-on-a-saturated-host.md#an-arp-reply-is-lost-in-a-pause) | | seen only in `test/blackbox --lookups` without idle cores |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 
 ## Remainders of fixes
