@@ -112,4 +112,4 @@ All 126 are caught, 54 of them on builds shortly before 760e2b08. `relay-keeps-a
 ## A lead
 
 `rejectAnnouncement` counts a conflict only after the first round of probes. By reading, a managed duplicate that its rack reclaims in the inquiry round escapes the backoff. `TestOneMACAliveOnTwoRacks/managed` is at its limit of 20 changes,
-and one experiment with other timing gave 22. The candidate, `current.round != 0`, was not tried.
+and one experiment with other timing gave 22. The candidate, `current.round != 0`, was [tried only on these tests](review-of-checker-and-tests.md#second-review-the-changes-since-d48af563).

@@ -1,13 +1,13 @@
 # Open bugs and their tests
 
-A model compiled this from the README's known issues, `test/bugs/EXPECTED_FAILURES.tsv` and a search of `bugs/` for remainders.
-Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a bare name is a scenario of `open/` or `internal/lab/sim/testdata/large`.
+A model compiled this from `docs/known-issues.md`, `test/bugs/EXPECTED_FAILURES.tsv` and a search of `bugs/` for remainders.
+Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script of `test/bugs`, and a bare name is a scenario of `open/` or `internal/lab/sim/testdata/large`.
 
 ## An address can be missing or outdated
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A restarted node skips the far side of a partition | `join-waits-for-second-recovery` | |
+| A restarted node skips the far side of a partition | | [a design limit](bugs/k08-recovery-skips-source-after-brief-heal.md): that side may be dead. Each saved scenario now passes |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
 | A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
@@ -42,6 +42,9 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `burst-on-crowded-host-is-deferred` | |
 | Wide faults, a join after a site's heal, and high move rates | | needs the full-size fabric |
 | False detections with `tls: true` | | needs the full-size fabric |
+| 106 final mismatches in one run of `scenarios/load/creation-burst.yaml` | | seen once on busy cores, and not traced |
+| The reference fabric's cost beside 0.3; many fills at once | | speed, which benchmarks measure |
+| A lookup behind heavy loss; single dense runs | | no scenario is listed |
 | A saturated host, and `import: all` | `withdrawal-waits-for-run-queue` | the rest needs the full-size fabric, or a whole machine: the simulator models no CPU time per record |
 
 ## Routing
@@ -72,7 +75,9 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 |---|---|---|
 | A guest loses frames in its TAP device | | only read |
 | [A migrated guest reads a long-delayed broadcast twice](bugs/migrating-guest-gets-broadcast-twice.md#on-a-saturated-host) | `lifecycle/broadcast_older_than_send_time_arrives_twice` | delays below 34 s: seen only in `test/blackbox` without idle cores |
-| [A duplicate's reclaim can escape the backoff](feed-interval.md#wrong-guesses) | | traced once, under a timing that no test has now |
+| [A duplicate's reclaim can escape the backoff](feed-interval.md#wrong-guesses) | `TestKnownEscapeOfManagedReclaimsFromBackoff` in `internal/edge`, which has [a candidate fix](review-of-checker-and-tests.md#second-review-the-changes-since-d48af563) | |
+| An idle unmanaged guest after a late abort | | no script was saved; `lifecycle/idle_source_is_unreachable_after_late_abort` passes |
+| A restart during a paused migration within one rack | | no script was saved |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
@@ -82,7 +87,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 ## Remainders of fixes
 
-The README has each but the design limits of the last five rows.
+`docs/known-issues.md` has the first four rows.
 
 | bug | test, or why there is none |
 |---|---|

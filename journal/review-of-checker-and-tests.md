@@ -59,6 +59,8 @@ It did not read the new files of `test/blackbox` in full, and ran neither that h
 | `test/blackbox` repeats a call after `storage_failed` | wider, also in a default run: a store that fails calls without a disk fault no longer ends the run |
 | `exempt_frame_without_lookup`, `exempt_gap_without_lookup` | **wider than the promise, open.** One unreachable reflector exempts the flows of an on-demand switch, although a switch with any reflector must deliver them. Only with `--lookups`; the lab's checker has the narrow rule |
 | `test/blackbox/smoke` no longer asserts `duplicates` | **weaker, open.** It had failed 1 of 10 runs by a bug that is fixed since. Restoring it needs some dozens of runs on saturated cores, which were not made |
+| `lifecycle/table_loss_activates_superseded_guest` became a regression test | stricter while the rack process is stopped. It no longer reads the address's rack at the end, but only both racks' states |
+| a unit test of dd2966d2 is removed with its fix, which broke `released-copy-into-source-rack` | the scenario rightly won. The test is in `ablations/copy-without-fallback.patch`, so **that open bug has no test that runs** |
 | 622e9591 | stricter: a table may drop its addresses only on demand, with a new case. An unresolved VM of the switch's own rack ends a measured move no earlier than its location epoch, which is no violation either way |
 | 3e21b6ab | renames, by a comparison of tokens, and one further import rule |
 | a start on several hosts continues after 10 s | acceptable. Every node must have its number of addresses, one host is unaffected, and no check is skipped. But the cold start's time then ends before every node is settled, and only a progress line says so |

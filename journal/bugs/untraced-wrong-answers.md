@@ -12,22 +12,22 @@ Found by random simulation. The causes are from a build that logs the version of
 | 76002811 | `late-reports-of-one-way-link` | [late reports of a one-way link](cut-off-switch-sends-on-one-way-link.md) | fixed |
 | 72008853 | `one-way-link-behind-long-outbound-delay` | the same, with 547 ms towards the rack | open |
 | 73022459 | `heal-carries-only-an-open-exchange` | [K8](k08-recovery-skips-source-after-brief-heal.md), although a session was established | fixed |
-| 72009774, 72018240 | `heal-of-11-ms-with-an-old-disk`, `heal-as-long-as-the-delay` | K8: a heal of 11 ms, and one of 249 ms on a path with 240 ms of delay | open |
+| 72009774, 72018240 | `heal-of-11-ms-with-an-old-disk`, `heal-as-long-as-the-delay` | K8: a heal of 11 ms, and one of 249 ms on a path with 240 ms of delay | the scenario passes now |
 | 72012477, 72018084, 82001560, 83004699 | `higher-number-*` | [an absent switch brings back a higher number](timeout-misses-number-on-absent-switch.md) | fixed |
 | 72004844 | `join-precedes-own-deletion` | K7 and [K77](k77-restarted-switch-takes-older-location.md): after old disks, a join ends 12 ms before the switch's own route comes back | open |
-| 72003459 | `source-skipped-during-own-isolation` | K77. Two reflectors skip every source while they are isolated, and after the heal do not wait again for a switch that has failed 1.8 s before. It stays absent beyond any wait | open |
-| 72005100 | `timeout-arrives-after-rack-returns` | a timeout is only on a paused node, and old disks restore the address. The rack returns and keeps its version. The tombstone then removes the address for 0.4 ms | open |
+| 72003459 | `source-skipped-during-own-isolation` | K77. Two reflectors skip every source while they are isolated, and after the heal do not wait again for a switch that has failed 1.8 s before. It stays absent beyond any wait | the scenario passes now |
+| 72005100 | `timeout-arrives-after-rack-returns` | a timeout is only on a paused node, and old disks restore the address. The rack returns and keeps its version. The tombstone then removes the address for 0.4 ms | the scenario passes now |
 | 72016142, 82000793 | `earlier-stay-from-paused-reflector` | K67: the record that arrives has the number of an earlier stay in that rack | false alarm |
 | 72003184 | `acknowledged-stay-taken-for-disk-copy` | the acknowledgement is of an earlier stay in that rack, which has timed out. The disk was full or paused for all but 0.5 s of the later one | false alarm |
 | 83000550 | `mesh-copy-taken-for-old-disk` | the old disk lacked the address, which its reflector got from the mesh afterwards | false alarm |
-| 84006686 | `higher-number-precedes-timeout-in-mesh` | K14: the higher number reaches two reflectors 19 ms before the timeout, which the other two have applied | open |
-| 84008051 | `earlier-location-after-timeout` | K77: old disks lose the last location, and a returning switch supplies an earlier one after the timeout | open |
+| 84006686 | `higher-number-precedes-timeout-in-mesh` | K14: the higher number reaches two reflectors 19 ms before the timeout, which the other two have applied | the scenario passes now |
+| 84008051 | `earlier-location-after-timeout` | K77: old disks lose the last location, and a returning switch supplies an earlier one after the timeout | the scenario passes now |
 | 84001558 | `bridged-copy-after-first-attempt` | [another reflector's switch was flushed too early](recovery-omits-copy-on-bridging-switch.md) | fixed |
-| 84002630 | `new-history-hides-copy-of-returning-switch` | the only reflector loses its disk and skips six of seven switches. The rack has no link when they return, which fits [a new history](new-history-hides-withheld-copies.md) | open |
-| 84005854 | `join-waits-for-second-recovery` | K8: a reflector with an old disk skips five sources, and a starting switch gets no import for one of its VMs. The reflector then recovers again, and the join waits 3 s for that | open |
-| 84007543 | `heal-of-40-ms-through-a-switch` | K8: the only chain to the copy leads through another reflector and a switch, and lasts 40 ms | open |
-| 91003049 | `chain-ends-before-the-skip` | K8, behind one-way partitions: a chain through a restarted switch to the copy lasts 0.3 s, and its reflector fails before the next | open |
-| 91004106 | `switch-returns-before-its-reflector-pauses` | K8: a skipped switch returns to another reflector 50 ms before that pauses, and their lossy session delivers nothing. At 9e7446b and at 2c17641, 10 of 200 timing streams lose up to 6 addresses | open |
+| 84002630 | `new-history-hides-copy-of-returning-switch` | the only reflector loses its disk and skips six of seven switches. The rack has no link when they return, which fits [a new history](new-history-hides-withheld-copies.md) | the scenario passes now |
+| 84005854 | `join-waits-for-second-recovery` | K8: a reflector with an old disk skips five sources, and a starting switch gets no import for one of its VMs. The reflector then recovers again, and the join waits 3 s for that | the scenario passes now |
+| 84007543 | `heal-of-40-ms-through-a-switch` | K8: the only chain to the copy leads through another reflector and a switch, and lasts 40 ms | the scenario passes now |
+| 91003049 | `chain-ends-before-the-skip` | K8, behind one-way partitions: a chain through a restarted switch to the copy lasts 0.3 s, and its reflector fails before the next | the scenario passes now |
+| 91004106 | `switch-returns-before-its-reflector-pauses` | K8: a skipped switch returns to another reflector 50 ms before that pauses, and their lossy session delivers nothing. At 9e7446b and at 2c17641, 10 of 200 timing streams lose up to 6 addresses | the scenario passes now |
 | 92002443 (`aging`) | `route-in-flight-at-detection` | K67: the route leaves 14 ms before its switch detects a one-way failure, which excuse 2 permits, and arrives 27 ms after that | false alarm |
 | 82000133, 88000243, 84007015, 84007804 | `released-copy-for-its-source-rack` | [an egress returns a frame for its source rack](released-copy-for-its-source-rack.md) | fixed |
 | 100009202 | `sweep-of-cut-off-switch`, in `internal/lab/sim/testdata` | [a switch sweeps while it is cut off](cut-off-switch-sweeps.md) | fixed |
