@@ -75,7 +75,19 @@ The cold start of `large-segment-joins.yaml` then took 28 s on 4 cores, beside t
 The cost is a cliff: one sample of the run queue defers 3 s of a burst, and those creations appear only after its end.
 
 **`creation-burst.yaml` was limited by the slots, not by the cores.** Its 3 s copy had 12,607 late changes on 14 of 32 cores. A slot lasts for one pause of the feed, 168 ms, so four processes with 1,024 slots carried 24,000 of its 40,000 changes a second.
-A process now has 4,096 while its host is not crowded. `evacuation-collapse.yaml` on 3 cores of a busy machine, one run each, recovered in 8.6 s before these changes, and in 6.7 s with them.
+Commit c3fd6fae gave a process 4,096 while its host was not crowded, and the results below have that. `evacuation-collapse.yaml` on 3 cores of a busy machine, one run each, recovered in 8.6 s before these changes, and in 6.7 s with them.
+
+**That commit is reverted.** A host is idle while its reflectors are absent, so all 4,096 slots are full when they return. `reflector-outage-backlog.yaml`, on 3 cores each, with the builds of one seed running at the same time:
+
+| build | seed | `recovery_s` | late failovers | late broadcasts |
+|---|---|---|---|---|
+| d48af563, before the shares | 8501, 8502 | 9.2, 10.4 | 0, 2 | 0, 0 |
+| the parent of c3fd6fae | 8501 | 9.6 | 0 | 0 |
+| c3fd6fae | 8501 | 12.8 | 15 | 2 |
+| 10c68de0, with 4,096 | 8501, 8502 | 14.2, 16.7 | 18, 22 | 9, 25 |
+| the same with 1,024 | 8501, 8502, 8502 | 10.6, 11.3, 11.1 | 0, 5, 5 | 0, 0, 0 |
+
+A failover that overload delays is worse than a late creation, so `creation-burst.yaml` is limited by the slots again. More slots only for racks that have had a reflector for some time were not tried.
 
 ### Results
 

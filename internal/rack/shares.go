@@ -11,8 +11,6 @@ import (
 // tenants' in every node. So each tenant segment then has a share of the process's slots (journal/tenant-bursts.md).
 const (
 	minShareLimit = 32
-	// While the shares apply, the process has only crowdedHostSlots, or twice the share.
-	crowdedHostSlots = 1024
 	// shareReturnTime is the mean return time that a tenant segment with a full share converges to.
 	shareReturnTime = 200 * time.Millisecond
 	// One return changes the limit by at least minShareStep, and by idleShareStep on a host that is not crowded.
@@ -36,13 +34,6 @@ func (s *tenantShares) isActive() bool { return s != nil && s.limit > 0 }
 // hasRoom reports whether vni may take another slot.
 func (s *tenantShares) hasRoom(vni fabric.VNI) bool {
 	return !s.isActive() || s.heldCounts[vni] < int(s.limit)
-}
-
-func (s *tenantShares) getHostLimit() int {
-	if s.isActive() {
-		return max(crowdedHostSlots, 2*int(s.limit))
-	}
-	return maxHostSlots
 }
 
 // countSlots precedes the admissions of one Advance.
@@ -104,7 +95,7 @@ func (s *tenantShares) recordReturn(now fabric.Instant, vni fabric.VNI, returnTi
 	if !node.IsCrowded(host, now) {
 		step = idleShareStep
 	}
-	s.limit = min(max(minShareLimit, s.limit+step), maxHostSlots/2)
+	s.limit = min(max(minShareLimit, s.limit+step), maxHostSlots)
 }
 
 // getShares returns the limits that apply to the changes of rack, or nil.
@@ -117,5 +108,5 @@ func (announcer *announcer) getShares(rack *rack) *tenantShares {
 
 // canAdmit reports whether a change of rack waits, and has a slot.
 func (announcer *announcer) canAdmit(rack *rack, hostSlotCount int) bool {
-	return rack.window.canPop(announcer.shares.getHostLimit()-hostSlotCount) && rack.window.waiting.SkipToKeyFunc(announcer.getShares(rack).hasRoom)
+	return rack.window.canPop(hostSlotCount) && rack.window.waiting.SkipToKeyFunc(announcer.getShares(rack).hasRoom)
 }

@@ -95,15 +95,16 @@ func TestShareGrowsWhileChangesReturnInTime(t *testing.T) {
 	}
 }
 
-func TestCrowdedProcessHasFewerSlots(t *testing.T) {
+// A host is idle while the reflectors are absent, so the limit must not depend on its run queue.
+func TestProcessHasSameSlotsOnIdleAndCrowdedHost(t *testing.T) {
 	const rackCount, segmentCount = 8, 64
-	for runQueueDepth, maxCount := range map[int]int{0: rackCount * segmentCount * 4, 100: crowdedHostSlots} {
+	for _, runQueueDepth := range []int{0, 100} {
 		f := newQueuedFabric(t, rackCount, runQueueDepth)
 		for index := range rackCount * segmentCount {
 			f.addManagedVMs(f.host.racks[index%rackCount].id, fabric.VNI(1+index), 0, 4)
 		}
-		if f.runStep(20*time.Millisecond, 0); len(f.queue) > maxCount || len(f.queue) < maxCount*3/4 {
-			t.Errorf("with a run queue of %d, %d changes were announced without a return, expected just up to %d", runQueueDepth, len(f.queue), maxCount)
+		if f.runStep(20*time.Millisecond, 0); len(f.queue) > maxHostSlots || len(f.queue) < maxHostSlots*3/4 {
+			t.Errorf("with a run queue of %d, %d changes were announced without a return, expected just up to %d", runQueueDepth, len(f.queue), maxHostSlots)
 		}
 	}
 }

@@ -137,7 +137,7 @@ func TestDepartureFreesItsSlot(t *testing.T) {
 }
 
 func TestRacksWithoutReturnsLeaveSlotsToAnother(t *testing.T) {
-	const stuckCount = 2*maxHostSlots/maxWindowLimit - 1
+	const stuckCount = 7
 	f, seen := newFixture(t, make([][]config.VM, stuckCount+1)...), map[fabric.Key]bool{}
 	for index := range stuckCount {
 		f.addManagedVMs(f.host.racks[index].id, 100, 1000*index, 1000)
@@ -165,7 +165,7 @@ func TestLimitFollowsTheCapacityOfTheFabric(t *testing.T) {
 			w.push(now, 1, timer{slot: slot(index)})
 		}
 		for step := range 40 * capacity {
-			for w.expireSlots(now, true); w.canPop(maxHostSlots - w.heldCount); {
+			for w.expireSlots(now, true); w.canPop(w.heldCount); {
 				due := w.pop()
 				w.admit(now, due)
 				queue = append(queue, due.slot)
