@@ -1,6 +1,6 @@
 # Why the target's cold start collapsed, and what ended it
 
-Every run is `scenarios/target.yaml` with one reflector per site and `import: on_demand`, on 53 AMD EPYC VMs of 8 cores, without announcement waves. Each had other VMs, and added several changes, so no row isolates one.
+Every run is `scenarios/target.yaml` with one reflector per site and `import: on_demand`, on 53 to 56 AMD EPYC VMs of 8 cores, without announcement waves. Each but the last had other VMs, and added several changes, so no row isolates one.
 A goroutine sampled the loop's stack after 100 ms without an `Advance`. That, and the racks' `pending_count` over time, found more than the CPU profiles, which were flat.
 
 | run | build | start | reflectors' stalls and suspensions | the load |
@@ -10,6 +10,11 @@ A goroutine sampled the loop's stack after 100 ms without an `Advance`. That, an
 | 3 | also the nearest replica, attachments per read, the Bloom filter, the lab's own stalls | 143 s. 52 of 53 hosts had announced after 47 s; the last, which lost 20 to 68% of its time to the hypervisor, after 115 s | | p50 about 150 ms until the partition, 361 ms in all |
 | 4 | also no long replay for on-demand switches | 177 s, on VMs of which 6 lost over 5% | one mesh session closed during the burst, and offers began early | the empty reflector had 1.6 million addresses after 150 s: see cause 6 |
 | 5 | also cause 6; 56 VMs | 156 s, of which 22 waiting for one slow host | | the empty reflector kept losing sessions: see cause 5. Stopped after 65 s |
+| 6 | also the longer timeout of a stalled stream; site 0's reflector on a host of its own | 231 s | | the empty reflector had every address after 40 s, and did not serve; 626,225 `final_mismatches` |
+| 7 | 36c6f89f, with the final checkpoint 100 s after the load | 225 s | | **no final mismatch:** the tables are late, and heal |
+
+Run 2 had 2.1 million final mismatches, and run 3 had 0.9 million. Run 3 announced at 350,000 addresses a second, and the later ones at 220,000, as run 2 had. Whether its VMs or its build were faster is not known.
+All runs of this entry took about 550 core-hours.
 
 ## Causes
 
@@ -36,6 +41,23 @@ A goroutine sampled the loop's stack after 100 ms without an `Advance`. That, an
    A silent failure of that reflector is then detected as much later. Sending BFD from another thread was rejected on paper: it would hide a hung loop, and each packet needs the lease, the stream offset and a sealing counter.
 6. **A recovering reflector replayed its last 65,536 changes to each new session,** without key filters. That was a third of its loop, and closed further sessions. Reconciling every returning on-demand switch had made it more frequent.
    Such a replay is now at most 1,024 changes, and a standby feed gets none while the table loads.
+
+## The heal of a partition
+
+Reconciling every returning on-demand switch removed the long replays, but a healed site's reflector then has all those requests at once, and loses its sessions again. Half of the target, on the same 53 VMs, with two partitions of 6 s in 45 s:
+
+| a serving reflector, in this order | `recovery_s` of each | late moves | late failovers |
+|---|---|---|---|
+| reconciles | 6.2, 23.6 | not recorded | not recorded |
+| replays | 7.5, 6.7 | 11,158 | 4 |
+| reconciles | 14.0, 23.6 | 32,373 | 57 |
+
+Neither meets the deadlines. Keeping a switch's key filters across its sessions would make the replay short, but the switch would have to name the keys that it has resolved meanwhile.
+
+## A false alarm
+
+Run 7 had 26 `stale_overrides`. The 20 examples are of two VMs that left site 11 at 0.12 s, and whose old racks still answered probes at 0.5 to 1.1 s. That site's host had lost 28% of its time, and its rack processes had their events
+only 0.5 s after the start. So the lab had those VMs in two racks. The other six were not seen. A host should fail its run if it begins the load late; that is not built.
 
 ## The fan-out
 

@@ -56,7 +56,7 @@ In both outages the site's reflector used a whole core throughout, beside three 
 
 ## Half of the target again, on worse machines
 
-The run of `where-the-time-goes.md` did not repeat on another 53 VMs. With busy loops, 13 of the 56 on offer lost over 5% of their time, against 4 of 60 in the run of the whole target.
+The run at 119660ba, which `where-the-time-goes.md` calls "before", did not repeat on another 53 VMs. With busy loops, 13 of the 56 on offer lost over 5% of their time, against 4 of 60 in the run of the whole target.
 
 | commit, in this order | result |
 |---|---|
@@ -69,6 +69,8 @@ So the machines explain at least part of the difference, and a regression is nei
 
 One reflector's fan-out can be measured alone, but not what stalls it when 47 others and 375 switches all have bulk work for it. **With one reflector per site and `import: on_demand`, which steps of the loop outlast a detection time,
 and do the tables that are wrong at the end heal?** The smallest cluster is one machine per site, and five more for the fullest sites. A build that samples the loop's stack after 100 ms without an `Advance` answers the first half.
+
+`cold-start-at-the-target.md` has the runs and the answers: six kinds of steps did, and the tables heal.
 
 ## What breaks when the dimensions grow together
 
@@ -94,7 +96,7 @@ On paper, for 480 sites with one reflector each, 60,000 switches, 120,000 racks,
 
 | what | at the target | at ten times | what would replace it |
 |---|---|---|---|
-| Each reflector filters each change for each of its sessions | 0.12 core for 5,000 changes/s and 188 sessions, so 0.25 for 375 | 2.5 cores, on one thread | an index from a key to its importers; sessions on several threads |
+| Each reflector filters the changes for its sessions | 0.1 core for 5,000 changes/s and 375 sessions | 1 core, on one thread | sessions on several threads |
 | Each reflector holds every address | 580 MB for 5 million, so 1.2 GB | 12 GB; an empty one merges for 160 s at 620,000 a second | shards by VNI. The largest tenant segment, of 15 million, needs shards by key |
 | The full mesh | 1,128 sessions, with 940 BFD packets/s from each reflector | 114,960 sessions and 9,600 packets/s. Some peer is always slow, and a recovery awaits all | a quorum in place of "every reflector", which shards permit |
 | Every switch holds every attachment and the state of every switch | 36,000 attachments; about 30 MB with no address | 360,000, and ten times the failures reach ten times the switches | subscribe to the racks of the resolved keys and of the hosted tenant segments |
