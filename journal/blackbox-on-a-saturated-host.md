@@ -38,7 +38,7 @@ Switch 13 had a record that was several moves old, and tunneled a frame to 17 fo
 By then 13 was cut off and had lost its link to 25, so it fell back to its own record as the last known path, and sent the copy to 17 for rack 26 again.
 No rack got a frame twice, and the path is finite. **It is open.**
 
-`ablations/copy-without-fallback.patch` excludes the record that the original has followed, and has a unit test. It passed `TestScenarios`, and 600 random seeds as before, but was reverted:
+`ablations/copy-without-fallback.patch` excludes the record that the original has followed, which `TestKnownReversionOfCopyToThePathOfItsOriginal` detects. It passed `TestScenarios`, and 600 random seeds as before, but was reverted:
 in `released-copy-into-source-rack.yaml` the VM has returned to that record's rack, so the drop violates promise 5. A repair must reach that rack through another switch.
 
 ## A steered frame was lost in a prepared migration
@@ -57,4 +57,4 @@ A redirected frame may take no further tunnel, so the sibling dropped it, althou
 ## An ARP reply is lost in a pause
 
 That second run had 4 `packet_losses` of another kind: an ARP request had no reply. The guest stopped 2 to 31 ms after each.
-A switch writes its reply straight to the link (`learning/resolve.go`), without a copy, so a stopped port drops it. The guest's next request is answered. Open, and traced only by these times and by reading.
+A switch writes its reply straight to the link (`learning/resolve.go`), without a copy, so a stopped port drops it. The guest's next request is answered. It is open, and `lifecycle/paused_guest_loses_arp_reply_of_switch` shows it.

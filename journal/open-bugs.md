@@ -8,7 +8,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A restarted node skips the far side of a partition | | [a design limit](bugs/k08-recovery-skips-source-after-brief-heal.md): that side may be dead. Each saved scenario now passes |
-| An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address` | restarted racks, and a rack without a link: only read |
+| An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address`, `recovery/answer_precedes_rack_without_link` | |
 | A deleted address returns without evidence | | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A restarted switch takes an older location | | exemption 1 of the checker |
@@ -19,7 +19,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A silent move of a declared IP | none | a [design limit](silent-ip-moves.md#the-first-answer) |
 | Wrong answers in dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
-| [A copy follows its original](blackbox-on-a-saturated-host.md#a-copy-followed-its-original) | | its unit test is in `ablations/copy-without-fallback.patch`; no simulated run has shown it |
+| [A copy follows its original](blackbox-on-a-saturated-host.md#a-copy-followed-its-original) | `TestKnownReversionOfCopyToThePathOfItsOriginal` in `internal/edge` | |
 
 ## A wait can be long
 
@@ -52,9 +52,9 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A released VNI leaks when it is [reused without a network](routing-isolation.md#a-released-vni-that-is-reused-without-a-network) | `recovery/partitioned_site_routes_later_tenant`, `recovery/reused_mac_is_routed_in_former_network` | |
-| Two sides give one VNI to different networks | | [each side accepts changes](routing-isolation.md#what-remains); only read |
+| Two sides give one VNI to different networks | `recovery/partition_gives_vni_to_two_networks` | |
 | A cut-off switch routes nothing for a VM that no switch in reach knows | `no-switch-confirms-the-sender` | [two histories](routing-isolation.md#a-sender-without-a-record) |
-| A subnet is added to a deleted network | | [a design limit](bugs/later-subnet-change-loses-to-earlier-one.md); only read |
+| A subnet is added to a deleted network | `recovery/subnet_is_added_to_deleted_network` | [a design limit](bugs/later-subnet-change-loses-to-earlier-one.md) |
 | The networks are lost with every copy | | no node has them. The simulator restores them, as an operator would |
 
 ## Third-party switches
@@ -73,16 +73,16 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A guest loses frames in its TAP device | | only read |
+| A guest loses frames in its TAP device | `forwarding/full_tap_queue_drops_arp` | |
 | [A migrated guest reads a long-delayed broadcast twice](bugs/migrating-guest-gets-broadcast-twice.md#on-a-saturated-host) | `lifecycle/broadcast_older_than_send_time_arrives_twice` | delays below 34 s: seen only in `test/blackbox` without idle cores |
 | [A duplicate's reclaim can escape the backoff](feed-interval.md#wrong-guesses) | `TestKnownEscapeOfManagedReclaimsFromBackoff` in `internal/edge`, which has [a candidate fix](review-of-checker-and-tests.md#second-review-the-changes-since-d48af563) | |
-| An idle unmanaged guest after a late abort | | no script was saved; `lifecycle/idle_source_is_unreachable_after_late_abort` passes |
-| A restart during a paused migration within one rack | | no script was saved |
-| A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
+| An idle unmanaged guest after a late abort | `lifecycle/idle_unmanaged_source_is_unreachable_after_late_abort` | |
+| A restart during a paused migration within one rack | `lifecycle/planned_restart_loses_frames_of_paused_guest` | |
+| A deletion supersedes a destination's guest | | it does not reproduce, so the manual omits it. `lifecycle/deletion_supersedes_destination_guest` has the trigger, and passes. So did six variants, with a restart of either rack process or without `ip` |
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |
-| [A switch's ARP reply for a paused guest](blackbox-on-a-saturated-host.md#an-arp-reply-is-lost-in-a-pause) | | seen only in `test/blackbox --lookups` without idle cores |
+| [A switch's ARP reply for a paused guest](blackbox-on-a-saturated-host.md#an-arp-reply-is-lost-in-a-pause) | `lifecycle/paused_guest_loses_arp_reply_of_switch` | |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 
 ## Remainders of fixes
@@ -93,8 +93,8 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 |---|---|
 | Collection waits an hour for a dead switch [after an outage](bugs/reflector-outage-suspends-aging.md) | a design limit: only that switch may know the floor |
 | A silent further MAC stays in its old rack if it [ignores every probe](address-probe.md#what-remains) | a design limit |
-| [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | only read |
-| [A late echo makes a resumed switch apply a withdrawal](lease-interruptions.md) (K16) | no scenario was saved |
+| [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | `TestKnownAnswerToMarkerDuringPauseOfAnnouncements` in `internal/edge` |
+| [A late echo makes a resumed switch apply a withdrawal](lease-interruptions.md) (K16) | it did not reproduce in 600 simulated runs: a pause of 300 or 900 ms, a loss of the switch's output from 100 ms before its end to 120 ms after it, and echoes delayed by up to 250 ms |
 | [Calls for a managed VM within the clocks' error are misordered](bugs/deletion-after-cancellation-withdraws-next-stay.md) | a design limit |
 | [A solicitation gets the old router flag for one probe and replication](bugs/stale-router-flag-deletes-default-route.md) | a design limit |
 | [The `ip` of a managed VM does not age](bugs/removed-ipv4-never-times-out.md), and [a search keeps a VM's last IPv6 address](bugs/restarted-vm-regains-third-party-ip.md) | design limits |

@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
@@ -60,6 +62,26 @@ func TestCopyIsNotTunneledToTheRackOfItsOriginal(t *testing.T) {
 		if sent := f.listSentPackets(packet.KindUnicast); len(sent) != expectedCount {
 			t.Errorf("tunneled %+v for the target %d, expected %d frames", sent, target, expectedCount)
 		}
+	}
+}
+
+// This is an expected failure: revertDestination takes the record that the original has followed as the copy's last known path.
+func TestKnownReversionOfCopyToThePathOfItsOriginal(t *testing.T) {
+	const unreachableRack, redirectedRack = remoteRack + 100, remoteRack + 101
+	f := newConvergedFixture(t)
+	f.edge.HandleDisconnect(f.Now, f.reflector.Connection)
+	f.RunFor(5 * time.Second)
+	f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindMigration, Rack: localRack, Target: localRack, Key: remoteAddress.Key}))
+	originalHops := f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC)))
+	sent := f.listSentPackets(packet.KindUnicast)
+	if f.edge.device.IsOnline || len(sent) != 1 || sent[0].CopyID.Switch != self.RouterID || !slices.Contains(originalHops, remoteSwitch.Address) {
+		t.Fatalf("IsOnline is %t and the switch sent %+v to %v, expected false and one frame with a retained copy to %v", f.edge.device.IsOnline, sent, originalHops, remoteSwitch.Address)
+	}
+	copyHops := f.injectDatagram(node.DataChannel, remoteSwitch.Address, packet.Append(nil, &packet.Packet{
+		Kind: packet.KindNack, Sender: remoteSwitch.RouterID, CopyID: sent[0].CopyID, Target: unreachableRack, ExcludedRack: redirectedRack,
+	}))
+	if sent = f.listSentPackets(packet.KindUnicast); len(sent) != 1 || !slices.Contains(copyHops, remoteSwitch.Address) {
+		t.Errorf("the switch sent %+v to %v, so the bug is fixed: require that here, and remove its entry from docs/known-issues.md", sent, copyHops)
 	}
 }
 

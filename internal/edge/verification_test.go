@@ -36,6 +36,35 @@ func TestOnlyEarlierLocationEpochsPostponeTheAnswerToAMarker(t *testing.T) {
 	}
 }
 
+// This is an expected failure: the wait for a rack's announcements is a timeout, so a pause of the rack ends it.
+func TestKnownAnswerToMarkerDuringPauseOfAnnouncements(t *testing.T) {
+	const vmCount = 200
+	countRoutesBeforeAnswer := func(pause time.Duration) int {
+		f, routeCount := newUnconnectedFixture(), -1
+		f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+		f.reflector.OnMessage = func(message wire.Message) {
+			if _, isAnswer := message.(*wire.MarkerAck); isAnswer {
+				routeCount = len(f.reflector.Addresses)
+			}
+		}
+		f.send(&wire.Status{Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Marker{ID: 1, NeedsRoutes: true})
+		for number := range vmCount {
+			if number == vmCount/2 {
+				f.RunFor(pause)
+			}
+			f.announceLocationEpoch(localMAC+fabric.MAC(0x100+number), true, time.Hour)
+		}
+		f.RunFor(2 * time.Second)
+		return routeCount
+	}
+	if routeCount := countRoutesBeforeAnswer(settleTime); routeCount != vmCount {
+		t.Fatalf("after a short pause %d routes precede the MarkerAck, expected %d", routeCount, vmCount)
+	}
+	if routeCount := countRoutesBeforeAnswer(time.Second); routeCount != vmCount/2 {
+		t.Errorf("%d routes precede the MarkerAck, expected %d. If the bug is fixed, require %d here, and remove its entry from docs/known-issues.md", routeCount, vmCount/2, vmCount)
+	}
+}
+
 // announceLocationEpoch passes the rack's announcement of a VM that arrived locationEpochLength ago to the switch, which does not advance.
 func (f *fixture) announceLocationEpoch(mac fabric.MAC, isManaged bool, locationEpochLength time.Duration) {
 	if isManaged {

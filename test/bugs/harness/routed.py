@@ -10,6 +10,11 @@ def add_network(fabric, name, l3_vni, subnet_vnis, flags=""):
         fabric.run_evpn(f"network add-subnet {name} --vni {vni} --gateway 10.0.{vni % 100}.1/24 {flags} -i inventory.yaml", 0, True)
 
 
+def list_subnet_vnis(fabric, name):
+    """Return the VNIs of each network's subnets on the node name, by the network's name."""
+    return {network["name"]: [subnet["vni"] for subnet in network.get("subnets") or []] for network in fabric.call_api(name, "networks") or []}
+
+
 def attach_guest(fabric, number, rack, vni, interface=None, should_wait=True, **settings):
     """Return a managed guest, durable if should_wait, with the IP 10.0.N.number and a default route. interface selects a veth pair instead of a TAP device."""
     guest = InterfaceGuest(fabric, number, interface, has_ipv4=False, vni=vni) if interface else Guest(fabric, number, has_ipv4=False, vni=vni)
