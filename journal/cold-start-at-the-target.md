@@ -14,8 +14,6 @@ A goroutine sampled the loop's stack after 100 ms without an `Advance`. That, an
 | 7 | 36c6f89f, with the final checkpoint 100 s after the load | 225 s | | **no final mismatch:** the tables are late, and heal |
 
 Run 2 had 2.1 million final mismatches, and run 3 had 0.9 million. Run 3 announced at 350,000 addresses a second, and the later ones at 220,000, as run 2 had. Whether its VMs or its build were faster is not known.
-All runs of this entry took about 550 core-hours.
-
 ## Causes
 
 1. **No route was ever acknowledged.** In run 1 every rack's `pending_count` stayed at its first value for 45 s, while the tables grew. A reflector asks another replica after 1, 2, 4, 8 and 16 s, and ignored the answer to a replaced request.
