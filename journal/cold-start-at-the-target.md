@@ -14,6 +14,8 @@ A goroutine sampled the loop's stack after 100 ms without an `Advance`. That, an
 | 7 | 36c6f89f, with the final checkpoint 100 s after the load | 225 s | | **no final mismatch:** the tables are late, and heal |
 
 Run 2 had 2.1 million final mismatches, and run 3 had 0.9 million. Run 3 announced at 350,000 addresses a second, and the later ones at 220,000, as run 2 had. Whether its VMs or its build were faster is not known.
+The builds of runs 3 to 7, and of the runs at half of the size, gave a rack process 4,096 slots; 0.4 gives it 1,024.
+
 ## Causes
 
 1. **No route was ever acknowledged.** In run 1 every rack's `pending_count` stayed at its first value for 45 s, while the tables grew. A reflector asks another replica after 1, 2, 4, 8 and 16 s, and ignored the answer to a replaced request.
@@ -50,7 +52,7 @@ Reconciling every returning on-demand switch removed the long replays, but a hea
 | replays | 7.5, 6.7 | 11,158 | 4 |
 | reconciles | 14.0, 23.6 | 32,373 | 57 |
 
-Neither meets the deadlines. Keeping a switch's key filters across its sessions would make the replay short, but the switch would have to name the keys that it has resolved meanwhile.
+The replaying build adds `&& !p.server.Tracker.HasRecovered()` to the test for `IsOnDemand` in `getOldestCursor`. Neither meets the deadlines. Keeping a switch's key filters across its sessions would make the replay short, but the switch would have to name the keys that it has resolved meanwhile.
 
 ## A false alarm
 
