@@ -32,7 +32,7 @@ The builds of runs 3 to 7, and of the runs at half of the size, gave a rack proc
 | an attachment visited all 422 sessions | 995 | once per read. It is still the longest step while the sessions start, at up to 466 ms |
 | a flush of the mesh encoded or scanned a burst 47 times | 861 | `OutputBudget` per `Advance` |
 | a switch of large racks replaced 200,000 filter keys in a shared map | 1,369 | a counting Bloom filter. Its growth takes up to 241 ms |
-| a returning on-demand switch got an unfiltered replay | 2,437 | it is reconciled instead |
+| a returning on-demand switch got an unfiltered replay | 2,437 | it was reconciled instead, which was worse [after a heal](#the-heal-of-a-partition) |
 | the lab sorted 500,000 events on each rack process's loop | over 150: every link failed | off the loop |
 | the lab's checkpoint put the largest tenant segments into one part | 186 | parts count addresses |
 
@@ -52,7 +52,7 @@ Reconciling every returning on-demand switch removed the long replays, but a hea
 | replays | 7.5, 6.7 | 11,158 | 4 |
 | reconciles | 14.0, 23.6 | 32,373 | 57 |
 
-The replaying build adds `&& !p.server.Tracker.HasRecovered()` to the test for `IsOnDemand` in `getOldestCursor`. Neither meets the deadlines. Keeping a switch's key filters across its sessions would make the replay short, but the switch would have to name the keys that it has resolved meanwhile.
+Neither meets the deadlines. A serving reflector therefore replays again; runs 4 to 7 and the tables of `where-the-time-goes.md` precede that. Keeping a switch's key filters across its sessions would make the replay short, but the switch would have to name the keys that it has resolved meanwhile.
 
 ## A false alarm
 

@@ -19,8 +19,8 @@ const (
 	maxLogFactor, tableSizeDivisor = 4, 4
 	// A replay is one step of the loop. So only longReplayBurst at once, and then longReplayRate a second, exceed LogSize.
 	longReplayRate, longReplayBurst = 2, 8
-	// A new session has no key filters, so its replay has every change of the large tenant segments. Beyond LogSize over
-	// onDemandReplayDivisor, a switch that imports on demand costs less to reconcile, which also restores its filters.
+	// A new session has no key filters, so its replay has every change of the large tenant segments. A recovering reflector sends a
+	// switch that imports on demand at most LogSize over onDemandReplayDivisor. After a heal, a replay costs less than reconciling them all.
 	onDemandReplayDivisor = 64
 	// maxRewindCount bounds the changes of one tenant segment that are tried against a peer's digests.
 	maxRewindCount = 1024
@@ -96,7 +96,7 @@ func (stream *stream) getOldestCursor() uint64 {
 		return p.server.getRecentStart()
 	}
 	log := &p.server.log
-	if p.partial.policy.IsOnDemand {
+	if p.partial.policy.IsOnDemand && !p.server.Tracker.HasRecovered() {
 		return log.count - min(log.count-log.first, uint64(p.parameters.LogSize/onDemandReplayDivisor))
 	}
 	return log.first
