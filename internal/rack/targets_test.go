@@ -94,7 +94,8 @@ func TestTruncatedFrameHasNoProbeTarget(t *testing.T) {
 	frame := packet.InsertVLANTags(newDHCPRequest(vm.MAC, vm.IP), api.VLANTags{0x88a8_0007, 0x8100_0008})
 	for size := packet.EthernetHeaderSize; size <= len(frame); size++ {
 		var isFound bool
-		allocationCount := testing.AllocsPerRun(1, func() { _, isFound = packet.DecodeProbeTarget(frame[:size:size]) })
+		// The count covers the whole process, so only the mean of many runs excludes the runtime's own allocations.
+		allocationCount := testing.AllocsPerRun(100, func() { _, isFound = packet.DecodeProbeTarget(frame[:size:size]) })
 		if isFound != (size == len(frame)) || allocationCount != 0 {
 			t.Errorf("%d of %d bytes: isFound is %t after %v allocations", size, len(frame), isFound, allocationCount)
 		}
