@@ -17,7 +17,7 @@ func TestPrefetchDatagramsNeitherSendsNorAllocates(t *testing.T) {
 	}
 	payloads = append(payloads, slices.Repeat([][]byte{known}, 2*table.PrefetchBatchSize)...)
 	f.Datagrams = nil
-	allocationCount := testing.AllocsPerRun(1, func() {
+	allocationCount := testing.AllocsPerRun(20, func() {
 		for start := range payloads {
 			f.edge.PrefetchDatagrams(f.Now, node.DataChannel, payloads[start:])
 			f.edge.PrefetchDatagrams(f.Now, node.LivenessChannel, payloads[start:])
