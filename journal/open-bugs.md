@@ -75,6 +75,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 |---|---|---|
 | A guest loses frames in its TAP device | `forwarding/full_tap_queue_drops_arp` | |
 | [A migrated guest reads a long-delayed broadcast twice](bugs/migrating-guest-gets-broadcast-twice.md#on-a-saturated-host) | `lifecycle/broadcast_older_than_send_time_arrives_twice` | delays below 34 s: seen only in `test/blackbox` without idle cores |
+| [A guest reads a broadcast twice after a restart of every node](blackbox-final-check.md#a-broadcast-twice-after-a-restart-of-every-node) | | seen once, in `test/blackbox`; the cause is only read |
 | [A duplicate's reclaim can escape the backoff](feed-interval.md#wrong-guesses) | `TestKnownEscapeOfManagedReclaimsFromBackoff` in `internal/edge`, which has [a candidate fix](review-of-checker-and-tests.md#second-review-the-changes-since-d48af563) | |
 | An idle unmanaged guest after a late abort | `lifecycle/idle_unmanaged_source_is_unreachable_after_late_abort` | |
 | A restart during a paused migration within one rack | `lifecycle/planned_restart_loses_frames_of_paused_guest` | |
