@@ -13,6 +13,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A restarted switch takes an older location | | exemption 1 of the checker |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
+| [Collection precedes the tombstones of cut-off switches](bugs/final-campaign.md#collection-precedes-the-tombstones-of-cut-off-switches) | `collection-precedes-tombstones-of-cut-off-switches` | |
 | The addresses of an expired rack return | | a [design limit](timeouts.md#the-view): no disk holds attachments |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
@@ -20,6 +21,8 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | Wrong answers in dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
 | [A copy follows its original](blackbox-on-a-saturated-host.md#a-copy-followed-its-original) | `TestKnownReversionOfCopyToThePathOfItsOriginal` in `internal/edge` | |
+| [A cut-off ingress drops its copy](bugs/final-campaign.md#a-cut-off-ingress-drops-its-copy) | | only `--focus dense --seed 660003837` shows it, and it was not shrunk |
+| [A starting switch applies an expiry while it is cut off](bugs/final-campaign.md#a-starting-switch-applies-an-expiry-while-it-is-cut-off) | `starting-switch-applies-expiry-while-cut-off` | |
 
 ## A wait can be long
 
