@@ -75,7 +75,8 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	frame, err := f.buildFrame(ctx, source, &flow, origin, routing != nil)
+	t := &tracer{nodes: f}
+	frame, err := t.buildFrame(ctx, source, &flow, origin, routing != nil)
 	if err != nil {
 		return nil, err
 	}
@@ -84,49 +85,54 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 	destination := fabric.Key{VNI: origin.VNI, MAC: trace.Destination}
 	var reachedRacks []fabric.RackID
 	if flow.Ingress == nil {
-		f.tracePort(ctx, trace, origin.Rack, origin.Key)
-		if trace.IsWithinRack, err = f.isInRack(ctx, source, destination, origin.Rack); err != nil {
+		t.tracePort(ctx, trace, origin.Rack, origin.Key)
+		if trace.IsWithinRack, err = t.isInRack(ctx, source, destination, origin.Rack); err != nil {
 			return nil, err
 		}
 	}
 	if trace.IsWithinRack {
 		reachedRacks, trace.DeliveryCount = append(reachedRacks, origin.Rack), 1
 	} else {
-		ingresses, err := f.selectIngresses(ctx, source, &flow, trace, datagram)
+		ingresses, err := t.selectIngresses(ctx, source, &flow, trace, datagram)
 		if err != nil {
 			return nil, err
 		}
-		reachedRacks = f.traceSwitches(ctx, trace, ingresses, datagram)
+		reachedRacks = t.traceSwitches(ctx, trace, ingresses, datagram)
 	}
 	if len(reachedRacks) > 0 && routing != nil {
 		destination = f.findReceiver(ctx, source, routing, reachedRacks[0])
 	}
 	if len(reachedRacks) > 0 && destination.MAC != 0 && !destination.MAC.IsMulticast() && destination != origin.Key {
-		f.tracePort(ctx, trace, reachedRacks[0], destination)
+		t.tracePort(ctx, trace, reachedRacks[0], destination)
 	}
 	if flow.Size > 0 {
-		f.traceSizes(ctx, trace, flow.Size)
+		t.traceSizes(ctx, trace, flow.Size)
 	}
 	return trace, nil
 }
 
+// tracer follows one packet through the nodes of a fabric.
+type tracer struct {
+	nodes *Fabric
+}
+
 // isInRack reports whether source has the address key in rack.
-func (f *Fabric) isInRack(ctx context.Context, source *Node, key fabric.Key, rack fabric.RackID) (bool, error) {
+func (t *tracer) isInRack(ctx context.Context, source *Node, key fabric.Key, rack fabric.RackID) (bool, error) {
 	if key.MAC.IsMulticast() {
 		return false, nil
 	}
-	info, err := AskNode(ctx, f, source, client.Bind(api.GetAddress, key))
+	info, err := AskNode(ctx, t.nodes, source, client.Bind(api.GetAddress, key))
 	return info != nil && info.Location() == rack, err
 }
 
 // traceSwitches adds the hops of datagram from ingresses on to trace, and returns the fabric's racks that get it.
-func (f *Fabric) traceSwitches(ctx context.Context, trace *Trace, ingresses []fabric.RouterID, datagram []byte) (reachedRacks []fabric.RackID) {
+func (t *tracer) traceSwitches(ctx context.Context, trace *Trace, ingresses []fabric.RouterID, datagram []byte) (reachedRacks []fabric.RackID) {
 	var copies []api.TracedCopy
 	for _, ingress := range ingresses {
 		copies = append(copies, api.TracedCopy{To: ingress, Datagram: datagram})
 	}
 	for depth := 1; len(copies) > 0 && depth <= maxHops; depth++ {
-		hops := f.traceCopies(ctx, copies, depth)
+		hops := t.traceCopies(ctx, copies, depth)
 		trace.Hops, copies = append(trace.Hops, hops...), nil
 		for _, hop := range hops {
 			for _, traced := range hop.Tunneled {
@@ -161,8 +167,8 @@ func (f *Fabric) findLiveRecord(ctx context.Context, source *Node, text string, 
 
 // selectIngresses returns the switches that get the frame from its source. Without the process of the
 // source's rack it takes the best attachment.
-func (f *Fabric) selectIngresses(ctx context.Context, source *Node, flow *Flow, trace *Trace, datagram []byte) ([]fabric.RouterID, error) {
-	origin, err := AskNode(ctx, f, source, client.Bind(api.GetAddress, trace.Source.Key))
+func (t *tracer) selectIngresses(ctx context.Context, source *Node, flow *Flow, trace *Trace, datagram []byte) ([]fabric.RouterID, error) {
+	origin, err := AskNode(ctx, t.nodes, source, client.Bind(api.GetAddress, trace.Source.Key))
 	if origin == nil {
 		return nil, err
 	}
@@ -170,9 +176,9 @@ func (f *Fabric) selectIngresses(ctx context.Context, source *Node, flow *Flow, 
 	case flow.Ingress != nil:
 		return []fabric.RouterID{flow.Ingress.RouterID}, nil
 	case trace.IsFromThirdParty:
-		return f.listVXLANReceivers(ctx, source, fabric.Key{VNI: origin.VNI, MAC: trace.Destination})
+		return t.listVXLANReceivers(ctx, source, fabric.Key{VNI: origin.VNI, MAC: trace.Destination})
 	}
-	answers := askRack(ctx, f, origin.Rack, client.Bind(api.SelectIngress, api.TraceRequest{Datagram: datagram}))
+	answers := askRack(ctx, t.nodes, origin.Rack, client.Bind(api.SelectIngress, api.TraceRequest{Datagram: datagram}))
 	for _, answer := range answers {
 		if answer.Result != 0 {
 			return []fabric.RouterID{answer.Result}, nil
@@ -201,7 +207,8 @@ func listUsableSwitches(members []api.MemberInfo) (switches []fabric.RouterID) {
 
 // listVXLANReceivers returns the switches that a third-party switch sends a frame for destination to: one
 // of the destination's rack, or for a broadcast, each one with a type 3 route.
-func (f *Fabric) listVXLANReceivers(ctx context.Context, source *Node, destination fabric.Key) (switches []fabric.RouterID, err error) {
+func (t *tracer) listVXLANReceivers(ctx context.Context, source *Node, destination fabric.Key) (switches []fabric.RouterID, err error) {
+	f := t.nodes
 	if !destination.MAC.IsMulticast() {
 		target, err := AskNode(ctx, f, source, client.Bind(api.GetAddress, destination))
 		if target != nil && !target.IsWithdrawn() {
@@ -235,7 +242,8 @@ func bindHop(datagram []byte) Query[api.TraceStep] {
 	}
 }
 
-func (f *Fabric) traceCopies(ctx context.Context, copies []api.TracedCopy, depth int) []Hop {
+func (t *tracer) traceCopies(ctx context.Context, copies []api.TracedCopy, depth int) []Hop {
+	f := t.nodes
 	hops := make([]Hop, len(copies))
 	var targets []*Node
 	var copyIndexes []int

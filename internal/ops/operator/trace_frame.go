@@ -19,7 +19,7 @@ func isIPv6(ip fabric.IP) bool { return ip != fabric.IP{} && ip.Addr().Is6() }
 
 // buildFrame returns the frame of flow, whose source has the record origin. The flow hash covers the IP
 // addresses, so the frame has those that flow gives. Only an endpoint given by MAC gets its IP from source.
-func (f *Fabric) buildFrame(ctx context.Context, source *Node, flow *Flow, origin fabric.Address, isRouted bool) ([]byte, error) {
+func (t *tracer) buildFrame(ctx context.Context, source *Node, flow *Flow, origin fabric.Address, isRouted bool) ([]byte, error) {
 	sender, err := ParseAddress(flow.Source, origin.VNI)
 	if err != nil {
 		return nil, err
@@ -31,7 +31,7 @@ func (f *Fabric) buildFrame(ctx context.Context, source *Node, flow *Flow, origi
 		target.MAC = vrf.GatewayMAC
 	} else if flow.Destination != "" {
 		// An unknown MAC is traced, to show the drop. An unknown IP has no frame.
-		target, err = f.findLiveRecord(ctx, source, flow.Destination, origin.VNI)
+		target, err = t.nodes.findLiveRecord(ctx, source, flow.Destination, origin.VNI)
 		receiver, _ = ParseAddress(flow.Destination, origin.VNI)
 		if target.MAC = cmp.Or(target.MAC, receiver.MAC); target.MAC == 0 {
 			return nil, fmt.Errorf("tenant segment %d: %w", origin.VNI, err)
@@ -53,16 +53,16 @@ func (f *Fabric) buildFrame(ctx context.Context, source *Node, flow *Flow, origi
 	case flow.Destination == "":
 		udp.DestinationMAC, udp.DestinationIP = packet.GetAllNodesGroup()
 	case sender.MAC != 0:
-		udp.SourceIP, err = f.selectIPv6(ctx, source, sender, receiver.IP)
+		udp.SourceIP, err = t.selectIPv6(ctx, source, sender, receiver.IP)
 	case receiver.MAC != 0:
-		udp.DestinationIP, err = f.selectIPv6(ctx, source, receiver, sender.IP)
+		udp.DestinationIP, err = t.selectIPv6(ctx, source, receiver, sender.IP)
 	}
 	return packet.AppendUDPv6(nil, &udp), err
 }
 
 // selectIPv6 returns an IPv6 address of the MAC in filter, preferably in the scope of peerIP, or zero if it has none.
-func (f *Fabric) selectIPv6(ctx context.Context, source *Node, filter api.AddressFilter, peerIP fabric.IP) (selected fabric.IP, err error) {
-	bindings, err := AskNode(ctx, f, source, client.Bind(api.ListBindings, filter))
+func (t *tracer) selectIPv6(ctx context.Context, source *Node, filter api.AddressFilter, peerIP fabric.IP) (selected fabric.IP, err error) {
+	bindings, err := AskNode(ctx, t.nodes, source, client.Bind(api.ListBindings, filter))
 	for _, binding := range bindings {
 		if binding.IsWithdrawn() || !isIPv6(binding.IP) {
 			continue

@@ -94,8 +94,8 @@ func bindPortQuery(name api.VMName) Query[*TracedPort] {
 }
 
 // tracePort adds the port of key in rack to trace, unless it works or no known process has it.
-func (f *Fabric) tracePort(ctx context.Context, trace *Trace, rack fabric.RackID, key fabric.Key) {
-	answers := askRack(ctx, f, rack, bindPortQuery(api.VMName{Rack: rack, VNI: key.VNI, MAC: key.MAC}))
+func (t *tracer) tracePort(ctx context.Context, trace *Trace, rack fabric.RackID, key fabric.Key) {
+	answers := askRack(ctx, t.nodes, rack, bindPortQuery(api.VMName{Rack: rack, VNI: key.VNI, MAC: key.MAC}))
 	var port TracedPort
 	if index := slices.IndexFunc(answers, func(answer Answer[*TracedPort]) bool { return answer.Error == "" && answer.Result != nil }); index >= 0 {
 		port = *answers[index].Result

@@ -19,7 +19,8 @@ type SizeCheck struct {
 }
 
 // traceSizes probes each link and tunnel of trace with a guest's packet of size bytes.
-func (f *Fabric) traceSizes(ctx context.Context, trace *Trace, size int) {
+func (t *tracer) traceSizes(ctx context.Context, trace *Trace, size int) {
+	f := t.nodes
 	var targets []*Node
 	var requests []api.SizeProbeRequest
 	for _, hop := range trace.Hops {

@@ -214,6 +214,7 @@ func (c *Client) AddFeed(now fabric.Instant, id fabric.RouterID) *Feed {
 		used |= other.bit
 	}
 	f := &Feed{link: link{isFeed: true}, client: c, id: id, bit: 1 << bits.TrailingZeros64(uint64(^used)), addedAt: now}
+	f.lookups.feed = f
 	f.owner, f.parameters, c.feeds = f, c.config.Parameters, append(c.feeds, f)
 	for _, imported := range c.listSortedImports() {
 		if imported.isComplete {

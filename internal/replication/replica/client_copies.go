@@ -112,7 +112,7 @@ func (f *Feed) Flush() {
 		f.transport.Send(&wire.Unsubscribe{VNIs: f.left})
 		f.left = nil
 	}
-	f.sendLookups()
+	f.lookups.sendLookups()
 	f.sendRequests(math.MaxInt)
 	if !f.isMarkerDue() {
 		f.sendCopies(false)

@@ -38,6 +38,7 @@ type Feed struct {
 	// deferredRepairs holds the tenant segments to compare once a starting switch has joined all.
 	deferredRepairs []fabric.VNI
 	feedSession
+	lookups feedLookups
 }
 
 // feedSession is the part of a Feed that ends with its session.
@@ -243,7 +244,7 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.HostingRacks:
 		f.receiveHostingRacks(now, message)
 	case *wire.LookupComplete:
-		f.completeLookups(&message.Keys)
+		f.lookups.completeLookups(&message.Keys)
 	case *wire.Subscribe:
 		return f.addTransfers(message.Subscriptions)
 	case *wire.Offer:
@@ -370,7 +371,7 @@ func (f *Feed) receiveOffer(now fabric.Instant, offer *wire.Offer) {
 			f.setConfirmed(imported, offered.Digest == imported.GetRootDigest())
 			f.addOffer(&imported.Table, offered)
 			if imported.partial != nil && f.pulls[offered.VNI].isJoin() && f.client.CountFills() > 0 {
-				f.repeatKeys(imported)
+				f.lookups.repeatKeys(imported)
 			}
 		}
 	}
@@ -424,7 +425,7 @@ func (f *Feed) receiveChanges(now fabric.Instant, records []fabric.Address) {
 			continue
 		}
 		if imported.partial != nil {
-			if isUnresolved := f.receivePartialChange(imported, records[index:index+1]); isUnresolved {
+			if isUnresolved := f.lookups.receivePartialChange(imported, records[index:index+1]); isUnresolved {
 				continue
 			}
 		} else if imported.staging != nil {
@@ -451,7 +452,7 @@ func (f *Feed) receiveCopy(now fabric.Instant, records []fabric.Address) {
 			}
 			merged := records[:count]
 			if imported.partial != nil {
-				merged = f.receivePartialCopy(imported, merged)
+				merged = f.lookups.receivePartialCopy(imported, merged)
 			}
 			if imported.isComplete && f.mergeCopy(now, imported, merged) {
 				c.revokeConfirmations(imported, ^f.bit)
@@ -525,7 +526,7 @@ func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding, isB
 		if imported == nil {
 			continue
 		}
-		isSelected := imported.partial == nil || f.selectBinding(imported, record, isBulk)
+		isSelected := imported.partial == nil || f.lookups.selectBinding(imported, record, isBulk)
 		if !isSelected && c.config.Policy.IsOnDemand {
 			continue
 		}

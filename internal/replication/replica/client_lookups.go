@@ -113,13 +113,20 @@ func (imported *Import) HasLookupRoom() bool {
 
 func (f *Feed) isUsable() bool { return f.isIntroduced && !f.isSuspended }
 
+// feedLookups resolves the keys of partial tables through one feed.
+type feedLookups struct {
+	feed *Feed
+}
+
 // isAnswerCounted reports whether the reflector's table, at this position of its stream, would answer a join.
-func (f *Feed) isAnswerCounted() bool {
+func (lookups *feedLookups) isAnswerCounted() bool {
+	f := lookups.feed
 	return f.isUsable() && (f.readiness.IsComplete || f.readiness.IsProvisional) && f.watermark >= f.client.watermark
 }
 
 // stageUnresolved takes a record that f has sent for a partial import. It reports false if the key is resolved, and the caller merges it.
-func (f *Feed) stageUnresolved(imported *Import, record *fabric.Address, isBulk bool) (isUnresolved bool) {
+func (lookups *feedLookups) stageUnresolved(imported *Import, record *fabric.Address, isBulk bool) (isUnresolved bool) {
+	f := lookups.feed
 	c, partial := f.client, imported.partial
 	isResolved := imported.IsResolved(record.MAC)
 	if listing := f.bit; !record.IsWithdrawn() {
@@ -153,7 +160,7 @@ func (f *Feed) stageUnresolved(imported *Import, record *fabric.Address, isBulk 
 		l.contributors |= f.bit
 	}
 	// A change that precedes the answer to the subscription may have waited in the log.
-	if f.isAnswerCounted() && (isBulk || imported.subscribed&f.bit != 0) {
+	if lookups.isAnswerCounted() && (isBulk || imported.subscribed&f.bit != 0) {
 		l.answered |= f.bit
 		if isBulk || !c.config.Policy.IsOnDemand {
 			// Otherwise only a request adds the key to the reflector's filter.
@@ -165,8 +172,9 @@ func (f *Feed) stageUnresolved(imported *Import, record *fabric.Address, isBulk 
 }
 
 // receivePartialChange is receiveChanges for one record of a partial import. It reports false if the key is resolved.
-func (f *Feed) receivePartialChange(imported *Import, records []fabric.Address) (isUnresolved bool) {
-	isUnresolved = f.stageUnresolved(imported, &records[0], false)
+func (lookups *feedLookups) receivePartialChange(imported *Import, records []fabric.Address) (isUnresolved bool) {
+	f := lookups.feed
+	isUnresolved = lookups.stageUnresolved(imported, &records[0], false)
 	// The loss of a contributor restarts the copy. So a fill has none but those that it needs, and a sweep has no other keys.
 	if st := imported.staging; st != nil && imported.isComplete && st.asked&f.bit != 0 && (!isUnresolved || !f.client.config.Policy.IsOnDemand) {
 		f.stageAddresses(st, records)
@@ -175,17 +183,17 @@ func (f *Feed) receivePartialChange(imported *Import, records []fabric.Address) 
 }
 
 // receivePartialCopy returns those of records, a part of an answer, that the table must merge now. It overwrites records.
-func (f *Feed) receivePartialCopy(imported *Import, records []fabric.Address) []fabric.Address {
-	if f.pulls[imported.VNI()].scope == fillScope {
+func (lookups *feedLookups) receivePartialCopy(imported *Import, records []fabric.Address) []fabric.Address {
+	if lookups.feed.pulls[imported.VNI()].scope == fillScope {
 		return nil
 	}
-	return slices.DeleteFunc(records, func(record fabric.Address) bool { return f.stageUnresolved(imported, &record, true) })
+	return slices.DeleteFunc(records, func(record fabric.Address) bool { return lookups.stageUnresolved(imported, &record, true) })
 }
 
 // selectBinding reports whether a partial import keeps record, and then looks up its owner.
-func (f *Feed) selectBinding(imported *Import, record *fabric.Binding, isBulk bool) bool {
-	c, partial := f.client, imported.partial
-	if isBulk && f.pulls[record.VNI].scope == fillScope {
+func (lookups *feedLookups) selectBinding(imported *Import, record *fabric.Binding, isBulk bool) bool {
+	c, partial := lookups.feed.client, imported.partial
+	if isBulk && lookups.feed.pulls[record.VNI].scope == fillScope {
 		return false
 	}
 	_, isBound := imported.Bindings.Get(record.IP)
@@ -197,7 +205,8 @@ func (f *Feed) selectBinding(imported *Import, record *fabric.Binding, isBulk bo
 	return isSelected
 }
 
-func (f *Feed) completeLookups(keys *wire.Keys) {
+func (lookups *feedLookups) completeLookups(keys *wire.Keys) {
+	f := lookups.feed
 	c, imported := f.client, f.client.host.FindImport(keys.VNI)
 	f.unansweredCount -= len(keys.MACs) + len(keys.IPs)
 	if imported == nil || imported.partial == nil {
@@ -208,7 +217,7 @@ func (f *Feed) completeLookups(keys *wire.Keys) {
 		switch {
 		case l == nil:
 			return
-		case f.isAnswerCounted():
+		case lookups.isAnswerCounted():
 			l.answered |= f.bit
 		case f.watermark < c.watermark:
 			// admitAddress may have refused the record. The next request follows this switch's statement of the watermark.
@@ -238,7 +247,8 @@ func (c *Client) repeatLookups(mask feedMask, discardsRecords bool) {
 }
 
 // repeatKeys follows an offer during a fill, whose outstanding request would delay the repair.
-func (f *Feed) repeatKeys(imported *Import) {
+func (lookups *feedLookups) repeatKeys(imported *Import) {
+	f := lookups.feed
 	keys := imported.listKeys()
 	f.unsentLookups, f.unansweredCount = append(f.unsentLookups, wire.Lookup{Keys: keys}), f.unansweredCount+len(keys.MACs)+len(keys.IPs)
 }
@@ -296,7 +306,7 @@ func (c *Client) askForKey(l *lookup, preferred *Feed) {
 		if !f.isUsable() {
 			continue
 		}
-		f.queueLookup(l)
+		f.lookups.queueLookup(l)
 		f.isLookupUrgent = f.isLookupUrgent || len(f.unsentLookups) > 0 && (f == preferred || !isSufficient)
 		if preferred != nil && c.hasBeenComplete && !f.readiness.IsComplete && c.findUncovered(preferred.bit)&f.bit != 0 {
 			f.acceptPartialAnswers()
@@ -304,7 +314,8 @@ func (c *Client) askForKey(l *lookup, preferred *Feed) {
 	}
 }
 
-func (f *Feed) queueLookup(l *lookup) {
+func (lookups *feedLookups) queueLookup(l *lookup) {
+	f := lookups.feed
 	if l.asked&f.bit != 0 {
 		return
 	}
@@ -318,7 +329,8 @@ func (f *Feed) queueLookup(l *lookup) {
 	f.unansweredCount++
 }
 
-func (f *Feed) sendLookups() {
+func (lookups *feedLookups) sendLookups() {
+	f := lookups.feed
 	for index := range f.unsentLookups {
 		f.transport.Send(&f.unsentLookups[index])
 	}
@@ -341,7 +353,7 @@ func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
 		case l.asked&f.bit != 0, isPulling && request.sent == noRequest && request.next == repairRequest, !isPulling && imported.subscribed&f.bit == 0:
 			// The feed has been asked, or its next request will list the key.
 		case f.isUsable():
-			f.queueLookup(l)
+			f.lookups.queueLookup(l)
 		default:
 			f.addRequest(imported.VNI(), repairRequest)
 		}
