@@ -43,6 +43,26 @@ The IDs are those of [the list](promise-list.md) and [its extension](blackbox-ne
 | N13, N14: sealing | 3.0 million packets, 116,457 replays, in one run | held |
 | N15, N16: `watch` | 576,682 lines | held |
 
+## Runs at 740a01f6
+
+This build gives a rack process 1,024 slots instead of 4,096, and replays the log to a returning on-demand switch. Only the two overload seeds were repeated on it.
+
+| seed | flags | least idle cores | violations |
+|---|---|---|---|
+| 9523, 9630 | `L O` | 1.1, 1.0 | none |
+| 9631 | the defaults | 0.9 | **42 `late_moves`** |
+| 9632 to 9637 | the defaults | 0.4 to 1.8 | none |
+
+Under overload it was slower, and still converged. These are single runs that did not alternate, so they do not show the cause.
+
+| seeds 9523 and 9630 | 10c68de0 | 740a01f6 |
+|---|---|---|
+| changes in the burst | 18,394 and 17,272 | 19,915 and 18,941 |
+| waived `late_moves` | 1,102 and 396 | 6,796 and 16,540 |
+| slowest move, s | 4.4 and 5.3 | 7.8 and 11.7 |
+| longest pause of a flow, s | 1.7 and 0.6 | 5.6 and 4.5 |
+| highest load average of the host | 39 and 46 | 71 and 87 |
+
 ## Violations
 
 ### A broadcast twice after a restart of every node
@@ -62,6 +82,11 @@ Just before, frames took up to 56 ms instead of 6, on cores that the harness sha
 ### An ARP reply is lost in a pause
 
 The `packet_losses` of 9530 and 9630 are [a known issue](blackbox-on-a-saturated-host.md#an-arp-reply-is-lost-in-a-pause): the guest stopped 15 and 18 ms after its request. It needs no saturated host: 9530 had 2.7 idle cores.
+
+### Unmanaged moves into a split rack
+
+Lateness, and a known issue. In 9631 a partition split racks 22, 25, 28 and 31. The four switches on one side lacked unmanaged moves into them until the heal, for up to 4.6 s.
+The racks' other switches had restarted 2.3 s before, so the test counts them as no link, [as in 9611](blackbox-on-a-saturated-host.md#ten-fresh-seeds). With `--restart-grace 2s` the record has no violation.
 
 ## What no check covers
 
