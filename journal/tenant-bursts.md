@@ -87,6 +87,8 @@ Commit c3fd6fae gave a process 4,096 while its host was not crowded, and the res
 | 10c68de0, with 4,096 | 8501, 8502 | 14.2, 16.7 | 18, 22 | 9, 25 |
 | the same with 1,024 | 8501, 8502, 8502 | 10.6, 11.3, 11.1 | 0, 5, 5 | 0, 0, 0 |
 
+The other side: in the black-box test, whose six rack processes take a burst, the slowest move of two overload seeds rose from 4.4 and 5.3 s to 7.8 and 11.7 s with 1,024 slots. Those runs did not alternate, and the later ones had a busier host (`blackbox-final-check.md`).
+
 A failover that overload delays is worse than a late creation, so `creation-burst.yaml` is limited by the slots again. More slots only for racks that have had a reflector for some time were not tried.
 
 ### Results
