@@ -62,3 +62,37 @@ Afterwards, without steal time:
 | 18 million | 34.12 / 45.25, 1,800 | 3.89 / 4.29, 913 | 1.01 / 1.10, 942 |
 | 1.8 million | 3.83 / 5.28, 432 | 1.37 / 1.50, 142 | 0.56 / 0.60, 144 |
 | 18 million | 34.37 / 46.21, 1,801 | 3.96 / 4.41, 900 | 1.07 / 1.18, 954 |
+
+## The release, at 95cb3c3e
+
+`scenarios/bilvane.yaml`, alternately with d932909, in run order and without a warm-up. **The host was contended,** and unequally within the last two pairs.
+Later commits changed `replication/replica` and `ops/operator`, and were not measured.
+
+| seed | commit | steal time | violations | false detections | `move_ms` | `move_during_resync_ms` | `move_blackout_ms` | `withdrawal_ms`, `outage_ms` max | `resync_s` max | `forwarding_s` | cold start, s | RSS: switch, reflector, MB | cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 8521 | d932909 | 409 | 3 late moves, 2 late withdrawals | 2,449 | 93 / 592 / 1,211 | 166 / 783 / 1,059 | 46 / 459 / 1,712 | 772, 345 | 5.4 | 0.74 | 42.7 | 54.6, 204 | 19.5 |
+| 8521 | 95cb3c3e | 406 | 0 | 49 | 71 / 241 / 429 | 117 / 316 / 429 | 22 / 113 / 1,721 | 435, 134 | 4.7 | 2.37 | 56.8 | 59.8, 224 | 20.3 |
+| 8522 | d932909 | 174 | 0 | 14 | 58 / 128 / 297 | 62 / 214 / 297 | 11 / 35 / 89 | 206, 58 | 4.4 | 0.55 | 51.2 | 54.4, 204 | 17.8 |
+| 8522 | 95cb3c3e | 5 | 0 | 0 | 57 / 123 / 334 | 61 / 149 / 218 | 11 / 74 / 149 | 121, 111 | 4.3 | 2.07 | 41.4 | 59.7, 223 | 18.2 |
+| 8523 | d932909 | 81 | 0 | 0 | 57 / 119 / 430 | 56 / 100 / 128 | 10 / 98 / 110 | 141, 66 | 4.3 | 0.54 | 44.7 | 54.5, 205 | 17.9 |
+| 8523 | 95cb3c3e | 130 | 0 | 332 | 61 / 177 / 450 | 86 / 214 / 287 | 13 / 99 / 310 | 117, 67 | 4.5 | 2.23 | 44.3 | 59.8, 222 | 19.9 |
+
+The one quiet run of the release has a move p99 of 123 ms, where [9e83c425 had 84 to 91](feed-interval.md#result) on another guest. One run cannot tell whether the host or the later commits cause that.
+
+Single runs followed. The last three repeat the seeds of the runs at 10c68de0, and have no mismatch with [the checkpoint in one part](bugs/checkpoint-in-parts-is-not-atomic.md). `site-outages` was not repeated.
+
+| scenario, seed | violations | false detections | `move_ms` | `withdrawal_ms`, `outage_ms` max | `resync_s` max | cold start, s | cores | steal time |
+|---|---|---|---|---|---|---|---|---|
+| `bilvane-routed`, 8531 | **no verdict:** exit status 2 after 170 s | | | | | | | 65 |
+| `capacity` at 6,000 moves/s, 8516 | 0 | 438 | 235 / 352 / 971 | 316, 157 | 5.4 | 36 | 26.3 | 1 |
+| `bilvane` with `tls: true`, 8512 | 0 | 2,503 | 60 / 147 / 383 | 215, 94 | 4.5 | 41 | 21.6 | 1 |
+| `evacuation`, 8513 | 0 | 20 | 175 / 270 / 419 | 133, 65 | 6.5 | 35 | 18.3 | 1 |
+
+Of the routed run only the last lines were kept, without the error: the log of switch-157, with links down despite their carrier, and suspended sessions. **The cause is not traced.**
+
+The six runs on 3 cores each ran at the same time, with the seeds 8501 to 8503 and no steal time. They had only late moves.
+
+| scenario | `recovery_s` | late moves | false detections |
+|---|---|---|---|
+| `evacuation-collapse` | 5.39, 4.53, 4.74 | 62,879, 61,758, 60,851 | 510, 366, 228 |
+| `reflector-outage-backlog` | 6.40, 6.67, 6.38 | 24,266, 24,850, 24,640 | 0, 2, 1 |
