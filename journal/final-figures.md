@@ -96,3 +96,10 @@ The six runs on 3 cores each ran at the same time, with the seeds 8501 to 8503 a
 |---|---|---|---|
 | `evacuation-collapse` | 5.39, 4.53, 4.74 | 62,879, 61,758, 60,851 | 510, 366, 228 |
 | `reflector-outage-backlog` | 6.40, 6.67, 6.38 | 24,266, 24,850, 24,640 | 0, 2, 1 |
+
+## The routed fabric
+
+A third run of `scenarios/bilvane-routed.yaml` converged with 80 GB in use. From about the reflector's restart it grew to 125 of 128 GB, until a timeout ended it after 210 s.
+Which role grows is unknown, and so is whether memory also ended the two earlier runs. Sample each role's RSS first.
+
+Two regressions are not traced either: 15 prepared migrations without a pause lose 15 to 25 packets where they lost 0 to 2, and serving 1.8 million addresses takes 0.56 s where it took 0.08 to 0.14.
