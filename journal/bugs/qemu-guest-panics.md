@@ -6,3 +6,10 @@ QEMU has such a fault with TCG, which Nicholas Piggin fixed in 2024. If the size
 Later writes to those pages are not copied. The path for other sizes does reset it, so the guest now has 8 KiB more.
 
 This cause is inferred from that patch. The failure was seen once, and was not reproduced.
+
+## A stall without a panic
+
+At d4b5a08c the `managed` case failed once in a run of the whole package with `-race`. The guest had migrated into the client's rack, and the TCP connection had made progress there. After `vm prepare` for the way back it made none for 30 s.
+The console was empty, no node counted a drop or logged anything, and the guest's TAP device had dropped nothing. 88 further runs of the two cases, up to 28 at once, all passed.
+
+**It is not traced.** A guest that has lost a write in the migration fits, and so does a fault in the forwarding within a rack during a prepared migration. A capture on the TAP device at the timeout would tell them apart.
