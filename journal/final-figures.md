@@ -103,3 +103,5 @@ A third run of `scenarios/bilvane-routed.yaml` converged with 80 GB in use. From
 Which role grows is unknown, and so is whether memory also ended the two earlier runs. Sample each role's RSS first.
 
 Two regressions are not traced either: 15 prepared migrations without a pause lose 15 to 25 packets where they lost 0 to 2, and serving 1.8 million addresses takes 0.56 s where it took 0.08 to 0.14.
+
+All three routed runs had `cross_network_pps: 20`, which had been added to that scenario. The line is removed again, because the workload of a scenario must not change. The scenario has not run without it.

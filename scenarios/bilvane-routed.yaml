@@ -25,7 +25,6 @@ load:
   churn_per_second: 50
   unicast_pps: 5000
   routed_unicast: 0.5
-  cross_network_pps: 20
   broadcast_pps: 20
 faults:
   # One dead link strands 20,000 addresses.
