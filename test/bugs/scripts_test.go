@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,6 +16,9 @@ const (
 	scriptDirectory = "test/bugs/"
 	scriptTimeout   = 15 * time.Minute
 )
+
+// verdictPattern matches the last line of a script in which a check has failed.
+var verdictPattern = regexp.MustCompile(`(?m)^FAIL: .*\n\z`)
 
 // release is an earlier binary that the scripts of a group in INDEX.tsv need. They read its path from variable.
 type release struct{ commit, variable string }
@@ -73,7 +77,7 @@ func TestScripts(t *testing.T) {
 		t.Skip("network namespaces need root")
 	}
 	binaryPath := filepath.Join(t.TempDir(), "evpn")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, repositoryRoot+"/cmd/evpn").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", filepath.Dir(binaryPath)+"/", repositoryRoot+"/cmd/evpn", repositoryRoot+"/plugins/...").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	failures, rows := readExpectedFailures(t), readRows(t, "INDEX.tsv")
@@ -89,7 +93,8 @@ func TestScripts(t *testing.T) {
 				t.Skip(skipReason)
 			}
 			output, exitCode := runScript(t.Context(), path, binaryPath, environment)
-			if exitCode != 0 && exitCode != 1 {
+			// Python also exits with 1 after an uncaught exception, but only the harness prints a verdict.
+			if exitCode != 0 && (exitCode != 1 || !verdictPattern.MatchString(output)) {
 				t.Fatalf("%s has a setup error, exit code %d:\n%s", path, exitCode, output)
 			}
 			checkOutcome(t, failures, path, exitCode == 1, output)
