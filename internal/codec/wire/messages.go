@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the protocol version in the fabric capability.
-const Version = 4
+const Version = 5
 
 // Role is the kind of node that sent a capability.
 type Role uint8
