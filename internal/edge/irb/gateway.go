@@ -13,7 +13,7 @@ import (
 // The gateway as a host. Each answer returns the way that its request came.
 
 // A network may get errorRate ICMP errors a second from one switch (RFC 4443 section 2.4).
-const errorRate, errorBurst, errorBucketCount = 1000, 100, 64
+const errorRate, errorBurst = 1000, 100
 
 // ClaimsGateway reports whether p, a frame from a rack, maps an address of the gateway to a host. It counts the drop.
 func (r *Router) ClaimsGateway(p *packet.Packet) bool {
@@ -91,15 +91,14 @@ func (r *Router) selectErrorSource(q *request) netip.Addr {
 
 func (r *Router) sendError(now fabric.Instant, q *request, message packet.ICMPError, source netip.Addr) {
 	if r.errorBuckets == nil {
-		r.errorBuckets = make([]fabric.TokenBucket, errorBucketCount)
+		r.errorBuckets = map[vrf.NetworkID]fabric.TokenBucket{}
 	}
-	bucket := &r.errorBuckets[q.network%errorBucketCount]
-	remaining, hasToken := bucket.Take(now, errorRate, errorBurst)
+	remaining, hasToken := r.errorBuckets[q.network].Take(now, errorRate, errorBurst)
 	if !hasToken {
 		return
 	}
 	if r.output = packet.AppendICMPError(r.output[:0], q.frame, message, source); len(r.output) > 0 {
-		*bucket = remaining
+		r.errorBuckets[q.network] = remaining
 		r.returnOutput(q)
 	}
 }

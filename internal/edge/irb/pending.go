@@ -132,7 +132,8 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 		_, location := tenant.ResolveIP(current.key.IP)
 		isFound = location != fabric.NoRack
 	}
-	if !isExpired && !isFound && (hasIP || !hasChanged) {
+	// A probe names an IP of the network, so the search ends when its tenant segment leaves that.
+	if !isExpired && !isFound && (hasIP || !hasChanged) && r.findNetwork(origin{vni: current.key.VNI}) == current.network {
 		if hasIP && isResolved && now >= current.probeAt && r.IsOnline {
 			current.probeAt = now.Add(searchInterval)
 			r.Counters.HostSearches++
@@ -145,6 +146,9 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 	queue.addUsage(current.network, -1, -len(current.frames))
 	for index := range current.frames {
 		switch q := &current.frames[index]; {
+		case r.findNetwork(q.origin) != q.network:
+			// A held frame keeps the network of its arrival. An error would quote it to the next tenant of q.vni.
+			r.dropFrame(now, q.frame, node.DropWrongNetwork)
 		case !isExpired:
 			r.route(now, q)
 		case isResolved && r.IsOnline:
@@ -155,6 +159,3 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 		}
 	}
 }
-
-// CountHeld returns the number of frames that wait for a host, or for the confirmation of their sender.
-func (r *Router) CountHeld() int { return r.pending.usage[0].frameCount + r.senders.frameCount }

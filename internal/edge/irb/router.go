@@ -26,8 +26,8 @@ type Router struct {
 	pending pendingQueue
 	racks   rackExchange
 	senders senderChecks
-	// errorBuckets limits the ICMP errors of the networks that share an index.
-	errorBuckets []fabric.TokenBucket
+	// errorBuckets limits the ICMP errors of each network. Like the table's record of a network, an entry is never dropped.
+	errorBuckets map[vrf.NetworkID]fabric.TokenBucket
 	// verified holds the recent destinations in this switch's racks.
 	verified []verifiedDestination
 	// output is reused for each frame that the gateway originates.
@@ -200,3 +200,6 @@ func (r *Router) Advance(now fabric.Instant) fabric.Instant {
 	r.senders.advance(now, r)
 	return r.advancePending(now)
 }
+
+// CountHeld returns the number of frames that wait for a host, or for the confirmation of their sender.
+func (r *Router) CountHeld() int { return r.pending.usage[0].frameCount + r.senders.frameCount }
