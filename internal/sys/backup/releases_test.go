@@ -4,13 +4,16 @@ import (
 	"encoding/json"
 	"log/slog"
 	"math"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/replication/table"
 	"bilvane.example/evpn/internal/sys/store"
 )
@@ -89,11 +92,57 @@ func checkReleasedStore(t *testing.T, dataDirectory, releaseDirectory string, op
 	}
 	checkRecords(t, addresses, filepath.Join(releaseDirectory, "addresses.jsonl"))
 	checkRecords(t, contents.Bindings, filepath.Join(releaseDirectory, "bindings.jsonl"))
+	if filepath.Base(releaseDirectory) == "2e9e2cc1" {
+		checkNetworks(t, contents.Networks, filepath.Join(releaseDirectory, "networks.jsonl"))
+		if gaps := slices.Collect(contents.Metadata.Retention.Gaps.All()); !slices.Equal(gaps, recordedGaps) {
+			t.Errorf("the store has the gaps %v, expected %v", gaps, recordedGaps)
+		}
+	}
+}
+
+// recordedGaps is the time before the reflectors of 2e9e2cc1 lost their disks.
+var recordedGaps = []fabric.Span{
+	{Start: 0, End: 1799593560463428723},
+	{Start: 1799593560496082779, End: 1799593561051809645},
+	{Start: 1799593561051866978, End: 1799593561052201924},
+}
+
+// checkNetworks compares records with the listing at expectedPath, and with what test/testdata/record_stores.py has deleted and declared.
+func checkNetworks(t *testing.T, records []*vrf.Record, expectedPath string) {
+	t.Helper()
+	text, err := os.ReadFile(expectedPath)
+	requireNoError(t, err)
+	expected := map[vrf.Key]vrf.Value{vrf.GetDeclarationKey(1, 0): &vrf.Declaration{
+		VM: fabric.Key{VNI: 101, MAC: 0x0200_0000_0106}, Prefixes: []netip.Prefix{netip.MustParsePrefix("10.43.0.0/16"), netip.MustParsePrefix("fd43::/48")},
+	}}
+	for line := range strings.Lines(string(text)) {
+		var network api.Network
+		var id vrf.NetworkID
+		requireNoError(t, json.Unmarshal([]byte(line), &network))
+		requireNoError(t, id.UnmarshalText([]byte(network.ID)))
+		expected[vrf.GetNetworkKey(id)] = &vrf.Network{Name: network.Name, VNI: network.VNI}
+		for _, subnet := range network.Subnets {
+			expected[vrf.GetSubnetKey(id, subnet.VNI)] = &vrf.Subnet{Gateways: subnet.Gateways, HasDHCP: subnet.HasDHCP, DNS: subnet.DNS}
+		}
+	}
+	const tombstoneCount = 3
+	if expectedCount := len(expected) + tombstoneCount; len(records) != expectedCount {
+		t.Errorf("the store has %d network records, expected %d", len(records), expectedCount)
+	}
+	for _, record := range records {
+		if !vrf.IsEqual(record.Value, expected[record.Key]) {
+			t.Errorf("the value of %+v is %+v, expected %+v", record.Key, record.Value, expected[record.Key])
+		}
+		delete(expected, record.Key)
+	}
+	if len(expected) > 0 {
+		t.Errorf("the store lacks %+v", expected)
+	}
 }
 
 func TestFilesOfReleasesOpenWhole(t *testing.T) {
 	options := store.Options{Identity: store.Identity{ASN: 65000, Name: "example"}, Logger: slog.New(slog.DiscardHandler)}
-	for _, commit := range []string{"0e3c786", "d932909"} {
+	for _, commit := range []string{"0e3c786", "d932909", "2e9e2cc1"} {
 		releaseDirectory := filepath.Join(releasesDirectory, commit)
 		t.Run(commit+"/store", func(t *testing.T) {
 			dataDirectory := t.TempDir()
