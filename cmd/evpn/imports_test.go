@@ -42,7 +42,7 @@ var layers = [][]string{
 var protocolPackages = []string{
 	"codec/bgp", "codec/wire", "codec/packet", "codec/portpolicy",
 	"link/mtu", "link/shedding", "link/bfd", "link/steering", "link/clock", "link/session", "link/peering", "link/linkstate",
-	"replication/table", "replication/recovery", "replication/replica", "replication/durability", "replication/vrfsync",
+	"replication/table", "replication/recovery", "replication/replica", "replication/durability", "replication/vrfsync", "replication/voting",
 	"interop/rib", "interop/gateway",
 	"reflector", "edge", "rack",
 	"edge/device", "edge/links", "edge/paths", "edge/tenants", "edge/flowcache", "edge/forwarding", "edge/feeds", "edge/learning", "edge/irb",

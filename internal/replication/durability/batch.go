@@ -29,7 +29,7 @@ func (w *Writer) buildBatch(liveCount int, savedAt fabric.Timestamp) {
 		}
 	}
 	w.addBindings()
-	w.batch.Networks = w.networks.takeBatch()
+	w.batch.Networks, w.batch.Votes = w.networks.takeBatch(), w.votes.takeBatch(w.batch.Clear)
 	// The metadata describes the whole table, so it waits for the batch that completes the table.
 	if w.dirty = w.dirty[rangeCount:]; len(w.dirty)+len(w.dirtyBindings) == 0 {
 		w.dirty, w.batch.Metadata.Retention, w.batch.Metadata.SavedAt = nil, w.server.GetRetention(), cmp.Or(savedAt, w.metadata.SavedAt)

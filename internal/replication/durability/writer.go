@@ -45,6 +45,7 @@ type Writer struct {
 	dirtyBindings  []fabric.BindingKey
 	isBindingDirty map[fabric.BindingKey]bool
 	networks       networkLog
+	votes          voteLog
 	// enqueued and stored count the keys that ever entered dirty, and were committed. A barrier waits for awaited.
 	enqueued, stored, awaited Position
 	// rewriteEnd is the position at which a lost store holds the whole table again, and
@@ -179,7 +180,7 @@ func (w *Writer) GetDeadline(isRecovered bool) fabric.Instant {
 		return fabric.Never
 	case w.hasFailed:
 		// A failed commit is retried after the idle interval.
-	case len(w.dirty)+len(w.dirtyBindings)+len(w.networks.dirty) == 0 && w.metadata.Retention == w.server.GetRetention() && (!isRecovered || w.metadata.SavedAt != 0):
+	case len(w.dirty)+len(w.dirtyBindings)+len(w.networks.dirty) == 0 && !w.votes.isDirty && w.metadata.Retention == w.server.GetRetention() && (!isRecovered || w.metadata.SavedAt != 0):
 		return fabric.Never
 	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords, w.networks.isAwaited:
 		interval = 0

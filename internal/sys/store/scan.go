@@ -82,12 +82,16 @@ func (db *database) scanRecords(deliver func(part Contents)) (summary scanSummar
 	if err != nil {
 		return summary, err
 	}
+	votes, err := db.readVotes()
+	if err != nil {
+		return summary, err
+	}
 	var loader table.Loader
 	var address fabric.Address
 	pendingCount, lastVNI := 0, fabric.VNI(0)
 	addAddress := func(address *fabric.Address) {
 		if pendingCount >= db.partLength && address.VNI != lastVNI {
-			deliver(Contents{Tables: loader.Finish(), Networks: networks, Metadata: db.metadata})
+			deliver(Contents{Tables: loader.Finish(), Networks: networks, Votes: votes, Metadata: db.metadata})
 			pendingCount = 0
 		}
 		if loader.Add(address); !address.IsWithdrawn() {
@@ -116,7 +120,7 @@ func (db *database) scanRecords(deliver func(part Contents)) (summary scanSummar
 	if err := db.visitFormat1Addresses(addAddress); err != nil {
 		return summary, err
 	}
-	last := Contents{Tables: loader.Finish(), Networks: networks, Metadata: db.metadata}
+	last := Contents{Tables: loader.Finish(), Networks: networks, Votes: votes, Metadata: db.metadata}
 	if summary.obsoleteCount, err = db.visitKeys([]byte{bindingPrefix}, []byte{bindingPrefix + 1}, func(key, value []byte) error {
 		binding, err := decodeBinding(key, value)
 		last.Bindings = append(last.Bindings, binding)

@@ -74,8 +74,9 @@ type Contents struct {
 	// Tables holds whole tenant segments, in ascending order of VNI.
 	Tables   []table.Segment
 	Bindings []fabric.Binding
-	// Networks and Metadata are the same in each part.
+	// Networks, Votes and Metadata are the same in each part.
 	Networks []*vrf.Record
+	Votes    []byte
 	Metadata node.StoreMetadata
 }
 
@@ -121,7 +122,7 @@ func Open(directory string, options Options) (*Store, Contents, error) {
 	}
 	var contents Contents
 	isIntact, err := store.Load(func(part Contents) {
-		contents = Contents{append(contents.Tables, part.Tables...), append(contents.Bindings, part.Bindings...), part.Networks, part.Metadata}
+		contents = Contents{append(contents.Tables, part.Tables...), append(contents.Bindings, part.Bindings...), part.Networks, part.Votes, part.Metadata}
 	})
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, store.Close())

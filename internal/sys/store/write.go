@@ -50,6 +50,7 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 	if err != nil {
 		db.disk.recordError(err)
 	}
+	db.writeVotes(batch.Votes)
 	if err := db.checkFiles(); err != nil {
 		return err
 	}
