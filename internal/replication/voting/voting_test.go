@@ -144,7 +144,7 @@ func TestRandomSchedulesAreLinearizable(t *testing.T) {
 func newRegionalCluster(nodeCount int) *cluster {
 	c := newCluster(1, nodeCount)
 	c.getDelay = func(from, to fabric.RouterID) time.Duration {
-		return (time.Duration(from-1)%6 - time.Duration(to-1)%6).Abs() * 15 * time.Millisecond
+		return (time.Duration(int(from-1)%6-int(to-1)%6) * 15 * time.Millisecond).Abs()
 	}
 	for _, n := range c.nodes {
 		n.members = c.listIDs()
