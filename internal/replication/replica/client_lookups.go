@@ -372,7 +372,7 @@ func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
 		if len(partial.absent) >= maxAbsentCount {
 			clear(partial.absent)
 		}
-		partial.absent[l.key.mac] = 0
+		partial.absent[l.key.mac] = struct{}{}
 	}
 	if l.record.Location() == fabric.NoRack {
 		c.config.Partial.RecordAbsence(now, fabric.Key{VNI: imported.VNI(), MAC: l.key.mac})

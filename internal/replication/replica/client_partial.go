@@ -27,10 +27,12 @@ type PartialHost interface {
 	InstallFill(now fabric.Instant, imported *Import, resolved *table.Segment, racks []fabric.RackID)
 }
 
-// partialTable is the state of a partial import. A MAC is resolved if the table has its record, or if it is in absent.
+// partialTable is the state of a partial import. A MAC is resolved if the table has its record, or if it is in absent or removed.
 type partialTable struct {
-	// absent holds the claim time of the record that a collection or denial has removed, or zero.
-	absent map[fabric.MAC]fabric.Timestamp
+	// absent caches the MACs whose lookup has found no record. Any guest can fill it.
+	absent map[fabric.MAC]struct{}
+	// removed holds the claim time of each record that a collection or denial has removed. It is evidence, so it is never evicted.
+	removed map[fabric.MAC]fabric.Timestamp
 	// ips holds the IPs whose records the table keeps. The value is true for a resolved one.
 	ips     map[fabric.IP]bool
 	pending map[lookupKey]*lookup
@@ -51,7 +53,8 @@ func (imported *Import) IsResolved(mac fabric.MAC) bool {
 	}
 	_, isKnown := imported.Get(mac)
 	_, isAbsent := imported.partial.absent[mac]
-	return isKnown || isAbsent
+	_, isRemoved := imported.partial.removed[mac]
+	return isKnown || isAbsent || isRemoved
 }
 
 // IsIPResolved reports whether the table has the binding of ip and the addresses that own it, if there are any.
@@ -120,7 +123,8 @@ func (f *Feed) qualifyRequest(vni fabric.VNI, kind requestKind) requestScope {
 // listKeys returns the keys that are resolved or pending, and the IPs of the bindings.
 func (imported *Import) listKeys() wire.Keys {
 	partial := imported.partial
-	keys := wire.Keys{VNI: imported.VNI(), MACs: slices.Sorted(maps.Keys(partial.absent))}
+	keys := wire.Keys{VNI: imported.VNI(), MACs: slices.AppendSeq(slices.Collect(maps.Keys(partial.absent)), maps.Keys(partial.removed))}
+	slices.Sort(keys.MACs)
 	for _, record := range listAddresses(&imported.Segment, func(*fabric.Address) bool { return true }) {
 		keys.MACs = append(keys.MACs, record.MAC)
 	}
@@ -161,7 +165,8 @@ func (f *Feed) receiveHostingRacks(now fabric.Instant, message *wire.HostingRack
 
 func (c *Client) makePartial(now fabric.Instant, imported *Import) {
 	imported.partial = &partialTable{
-		absent: map[fabric.MAC]fabric.Timestamp{}, ips: map[fabric.IP]bool{}, pending: map[lookupKey]*lookup{}, hasInherited: imported.isComplete,
+		absent: map[fabric.MAC]struct{}{}, removed: map[fabric.MAC]fabric.Timestamp{},
+		ips: map[fabric.IP]bool{}, pending: map[lookupKey]*lookup{}, hasInherited: imported.isComplete,
 	}
 	c.lookups.imports = append(c.lookups.imports, imported)
 	if !imported.isComplete {
@@ -303,7 +308,8 @@ func (f *Feed) RepairPartialImports() {
 // keepResolved precedes the removal of record, whose key stays resolved.
 func (imported *Import) keepResolved(record *fabric.Address) {
 	if imported.partial != nil {
-		imported.partial.absent[record.MAC] = record.GetClaimTime()
+		delete(imported.partial.absent, record.MAC)
+		imported.partial.removed[record.MAC] = record.GetClaimTime()
 	}
 }
 
@@ -313,6 +319,6 @@ func (imported *Import) deniesRecord(record unverifiedRecord, held fabric.Span) 
 	if imported.partial == nil || record.compareWith(&imported.Segment) != relationAbsent {
 		return imported.provesWithdrawal(&imported.Segment, record, held)
 	}
-	removedClaimAt := imported.partial.absent[record.getKey().MAC]
+	removedClaimAt := imported.partial.removed[record.getKey().MAC]
 	return removedClaimAt != 0 && removedClaimAt >= record.getClaimTime()
 }

@@ -279,6 +279,11 @@ func (retention *retention) hasMeshHeardSwitches() bool {
 // that was connected in that period has been told. So verifiedAt equals the watermark only after mergeWatermark has raised it,
 // which tells a table that may have discarded live records from one that an absent reflector keeps from being verified.
 func (retention *retention) advanceWatermark(now fabric.Instant) {
+	if !retention.hasMeshHeardSwitches() {
+		// A restarted reflector may have lost a tombstone that only an unheard switch still has, which would collect it before its upload.
+		retention.candidates = nil
+		return
+	}
 	storedByAll := min(retention.storedAt, retention.verifiedAt)
 	for _, p := range retention.server.reflectors {
 		storedByAll = min(storedByAll, p.storedAt)

@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/replication/table"
+)
+
+// passivePartialHost ignores the events of partial tables.
+type passivePartialHost struct{ PartialHost }
+
+func (passivePartialHost) RecordAbsence(fabric.Instant, fabric.Key)         {}
+func (passivePartialHost) InstallPartialTable(fabric.Instant, *Import, int) {}
+
+func TestMissedLookupsKeepTheEvidenceOfADeletion(t *testing.T) {
+	client := &Client{config: ClientConfig{Partial: passivePartialHost{}}}
+	imported := &Import{isComplete: true}
+	imported.Segment = table.NewSegment(testVNI)
+	client.makePartial(testStart, imported)
+	deleted := newAddress(1, oldClaim)
+	imported.keepResolved(&deleted)
+	for index := range 3 * maxAbsentCount {
+		client.resolveLookup(testStart, &lookup{imported: imported, key: lookupKey{mac: deleted.MAC + 2 + 2*fabric.MAC(index)}})
+	}
+	if !imported.deniesRecord(&unverifiedAddress{deleted}, fabric.Span{}) {
+		t.Error("the table does not deny the record that it has removed")
+	}
+	// Only a key that is followed shows a later VM with the same MAC.
+	if macs := imported.listKeys().MACs; !slices.Contains(macs, deleted.MAC) || len(macs) > maxAbsentCount+1 {
+		t.Errorf("the table follows %d MACs, expected %v and at most %d others", len(macs), deleted.MAC, maxAbsentCount)
+	}
+}
