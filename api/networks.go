@@ -47,17 +47,19 @@ type CreateNetworkRequest struct {
 	IsForced bool `json:"force,omitempty"`
 }
 
-// NetworkName selects a network.
+// NetworkName selects a network for a change.
 type NetworkName struct {
 	// Network is a name or an ID.
 	Network string `json:"network"`
+	// IsForced lets a removal succeed although an unreachable node lacks it, and may still route the VNIs in the network.
+	IsForced bool `json:"force,omitempty"`
 }
 
 // AddSubnetRequest adds a subnet to a network, or replaces its settings there.
 type AddSubnetRequest struct {
 	NetworkName
 	Subnet
-	// IsForced accepts a VNI that was another network's, although an unreachable switch may still route it there.
+	// IsForced accepts a VNI that was another network's, although an unreachable node may still route it there.
 	IsForced bool `json:"force,omitempty"`
 }
 
@@ -119,11 +121,12 @@ type Route struct {
 const (
 	// CreateNetwork is refused if the name or the VNI is in use by another definition.
 	CreateNetwork Operation[CreateNetworkRequest, Network] = "/v1/networks/create"
-	// DeleteNetwork also removes the subnets of the network.
+	// DeleteNetwork also removes the subnets of the network. It waits for every node, as RemoveSubnet does.
 	DeleteNetwork Operation[NetworkName, Empty] = "/v1/networks/delete"
 	// AddSubnet is refused if the VNI is in use, or a gateway overlaps another subnet of the network.
 	AddSubnet Operation[AddSubnetRequest, Network] = "/v1/networks/add-subnet"
-	// RemoveSubnet succeeds if the network does not have the subnet.
+	// RemoveSubnet succeeds if the network does not have the subnet. It takes effect at once, but fails with CodeConflict
+	// while an unreachable switch or reflector lacks the removal.
 	RemoveSubnet Operation[RemoveSubnetRequest, Network] = "/v1/networks/remove-subnet"
 	// ListNetworks returns the networks in the table of a switch or reflector, by name.
 	ListNetworks Operation[NetworkFilter, []Network] = "/v1/networks"

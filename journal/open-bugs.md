@@ -55,9 +55,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A released VNI leaks when it is [reused without a network](routing-isolation.md#a-released-vni-that-is-reused-without-a-network) | `recovery/partitioned_site_routes_later_tenant`, `recovery/reused_mac_is_routed_in_former_network` | |
 | Two sides give one VNI to different networks | `recovery/partition_gives_vni_to_two_networks` | |
-| A cut-off switch routes nothing for a VM that no switch in reach knows | `no-switch-confirms-the-sender` | [two histories](routing-isolation.md#a-sender-without-a-record) |
 | A subnet is added to a deleted network | `recovery/subnet_is_added_to_deleted_network` | [a design limit](bugs/later-subnet-change-loses-to-earlier-one.md) |
 | The networks are lost with every copy | | no node has them. The simulator restores them, as an operator would |
 

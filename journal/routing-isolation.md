@@ -1,5 +1,7 @@
 # A VNI that changes networks
 
+The checks of senders, the test of reachability and the open leak below are those of 0.4. [vni-release.md](vni-release.md) has what replaced them.
+
 A switch that is cut off keeps forwarding by its last records. If subnet 102 has meanwhile gone from blue to red, that switch routes blue's packets to red's VMs.
 
 A tag in each routed frame, which the egress compares with its own record, covers a packet that crosses two switches. It does not cover one switch that routes between its own racks, or two that are both cut off.

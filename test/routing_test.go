@@ -210,7 +210,10 @@ func TestNetworksWithEqualAddressesAreIsolated(t *testing.T) {
 	nodes.killNode("switch1")
 	nodes.killNode("switch2")
 	nodes.waitForOutput("show status"+atReflector, "reachable_switches: 0")
-	nodes.expectCommand("network delete red"+atReflector, 0, "")
-	nodes.expectCommand("network add-subnet blue --vni 100 --gateway 10.0.1.1/24"+atReflector, 1, "is unreachable, and may still route VNI 100 in its former network")
+	for range 2 {
+		nodes.expectCommand("network delete red"+atReflector, 1, "has not reached switch")
+	}
+	nodes.expectCommand("network delete red --force"+atReflector, 0, "")
+	nodes.expectCommand("network add-subnet blue --vni 100 --gateway 10.0.1.1/24"+atReflector, 1, "VNI 100 from its former network is in effect, but has not reached switch")
 	nodes.addSubnet("blue", 100, 1, "--force")
 }

@@ -42,12 +42,12 @@ func (process *process) handleNetworkChanges(machine *reflector.Reflector) {
 		})
 	})
 	admin.Handle(process.admin, api.RemoveSubnet, func(ctx context.Context, request api.RemoveSubnetRequest) (api.Network, error) {
-		return process.changeNetwork(ctx, machine, request.Network, false, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
+		return process.changeNetwork(ctx, machine, request.Network, request.IsForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
 			return table.PlanSubnetRemoval(at, request.Network, request.VNI)
 		})
 	})
 	admin.Handle(process.admin, api.DeleteNetwork, func(ctx context.Context, request api.NetworkName) (api.Empty, error) {
-		_, err := process.changeNetwork(ctx, machine, request.Network, false, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
+		_, err := process.changeNetwork(ctx, machine, request.Network, request.IsForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
 			return table.PlanNetworkDeletion(at, request.Network)
 		})
 		return api.Empty{}, err

@@ -72,7 +72,7 @@ func TestBadDatagramIsCountedAndHasNoEffect(t *testing.T) {
 func TestEveryKindFromUnknownSourceIsDropped(t *testing.T) {
 	for _, kind := range []packet.Kind{
 		packet.KindBroadcast, packet.KindEchoRequest, packet.KindEchoReply, packet.KindProbeRelay,
-		packet.KindPathRequest, packet.KindPathReply, packet.KindRouteRelay, packet.KindFailureNotice, packet.KindSenderQuery,
+		packet.KindPathRequest, packet.KindPathReply, packet.KindRouteRelay, packet.KindFailureNotice,
 	} {
 		f := newConvergedFixture(t)
 		destinations := f.injectDatagram(node.DataChannel, stranger.Address, packet.Append(nil, &packet.Packet{

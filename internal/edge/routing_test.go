@@ -9,7 +9,6 @@ import (
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/node"
-	"bilvane.example/evpn/internal/core/timing"
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
@@ -196,33 +195,5 @@ func TestEqualAddressesAreRoutedInTheSendersNetwork(t *testing.T) {
 		if isRed, isBlue := f.findOutput(routedVNI) != nil, f.findOutput(blueReceiverVNI) != nil; isRed != (senderVNI == testVNI) || isBlue == isRed {
 			t.Errorf("the packet from VNI %d reached red: %t, and blue: %t, expected only its own network", senderVNI, isRed, isBlue)
 		}
-	}
-}
-
-// The VNI may have been removed from the network, and given to another tenant.
-func TestCutOffSwitchRoutesOnlyForSendersThatPrecedeItsIsolation(t *testing.T) {
-	const isolationTime = 5 * time.Second
-	f := newRoutingFixture(t, localRack)
-	f.edge.HandleDisconnect(f.Now, f.reflector.Connection)
-	f.RunFor(isolationTime)
-	frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: localMAC + 100, DestinationMAC: vrf.GatewayMAC, SourceIP: senderIP + 1, DestinationIP: receiverIP})
-	f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, frame))
-	if sent := f.findOutput(routedVNI); sent != nil {
-		t.Errorf("the switch sent %+v for a sender without a record and without LastSeen, expected nothing", sent)
-	}
-	for age, isExpected := range map[time.Duration]bool{
-		0: false, isolationTime - time.Second: false, isolationTime + timing.NetworkRecordDelay/2: false, packet.RestoredLocationEpoch: false,
-		isolationTime + 2*timing.NetworkRecordDelay: true,
-	} {
-		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
-			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, LastSeen: packet.LastSeen{Epoch: 1, LocationEpoch: age},
-			Frame: frame,
-		}))
-		if isRouted := f.findOutput(routedVNI) != nil; isRouted != isExpected {
-			t.Errorf("the packet of a sender without a record, attached %v ago, is routed: %t, expected %t", age, isRouted, isExpected)
-		}
-	}
-	if f.routePacket(receiverIP) == nil {
-		t.Error("the packet of localMAC, which has a record, is not routed")
 	}
 }

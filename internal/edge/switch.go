@@ -182,8 +182,6 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		if p.CopyID.Switch == s.device.Config.RouterID {
 			s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
 		}
-	case packet.KindSenderQuery:
-		s.router.ReceiveSenderQuery(now, sender, p)
 	case packet.KindRouteRelay:
 		s.learner.Siblings.ReceiveRelayedRoutes(now, sender, p)
 	case packet.KindProbeRelay:

@@ -19,9 +19,9 @@ type NetworkPlan func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error
 
 // NetworkChange is one call of an operator. Its methods run on the event loop.
 type NetworkChange struct {
-	service  *networkService
-	plan     NetworkPlan
-	isForced bool
+	service *networkService
+	plan    NetworkPlan
+	wait    removalWait
 	// Record is set once the change is in the table.
 	Record   *vrf.Record
 	position durability.Position
@@ -32,10 +32,10 @@ type NetworkChange struct {
 
 // NewNetworkChange returns a change that its first Advance applies. isForced is the IsForced of its request.
 func (r *Reflector) NewNetworkChange(plan NetworkPlan, isForced bool) *NetworkChange {
-	return &NetworkChange{service: &r.networks, plan: plan, isForced: isForced}
+	return &NetworkChange{service: &r.networks, plan: plan, wait: removalWait{isForced: isForced}}
 }
 
-// Advance returns nil once the change is durable, and an error that wraps node.ErrNotReady until then.
+// Advance returns nil once the change is durable and every node has a removal, and an error that wraps node.ErrNotReady until then.
 func (change *NetworkChange) Advance(now fabric.Instant) error {
 	service, r := change.service, change.service.reflector
 	if change.Record == nil {
@@ -46,14 +46,17 @@ func (change *NetworkChange) Advance(now fabric.Instant) error {
 		if err == nil {
 			err = change.checkRecord(now, record)
 		}
-		if err != nil || record == nil {
+		if err != nil {
 			return err
+		}
+		if record == nil {
+			return change.awaitRemoval(now)
 		}
 		service.releaseL3VNI(record)
 		service.applyRecord(record, false)
 		change.Record, change.position, change.ackID = record, r.disk.GetNetworkPosition(), service.lastAckID+1
 	}
-	if change.askedAt == 0 || now.Sub(change.askedAt) >= ackRetryInterval {
+	if change.askedAt == 0 || !change.isReplicated() && now.Sub(change.askedAt) >= ackRetryInterval {
 		service.originated, service.isAckNeeded, change.askedAt = append(service.originated, change.Record), true, now
 	}
 	switch {
@@ -62,7 +65,7 @@ func (change *NetworkChange) Advance(now fabric.Instant) error {
 	case !change.isReplicated():
 		return fmt.Errorf("%w: the change is not on another reflector's disk yet", node.ErrNotReady)
 	}
-	return nil
+	return change.awaitRemoval(now)
 }
 
 // isReplicated requires the disk of another site if one is usable, and else any other that is, or may soon be.

@@ -27,8 +27,8 @@ type networkService struct {
 	isAckNeeded bool
 	// hasPeerWork means that some peer may have unsent buckets or an unanswered AckID.
 	hasPeerWork bool
-	// contacts omits a switch whose reachability has not changed since the table got its first record.
-	contacts map[fabric.RouterID]switchContact
+	markers     markerExchange
+	removals    removalTracker
 }
 
 // networkPeer is the part of a networkService that belongs to one session.
@@ -38,6 +38,7 @@ type networkPeer struct {
 	acknowledgedID uint64
 	// requests holds the peer's AckIDs that wait for the disk, in ascending order.
 	requests []ackRequest
+	marker   markerPeer
 }
 
 type ackRequest struct {
@@ -55,12 +56,13 @@ func (r *Reflector) GetNetworks() *vrf.Table { return &r.networks.table }
 func (r *Reflector) RestoreNetworks(records []*vrf.Record) {
 	for _, record := range records {
 		r.networks.table.Merge(record)
+		r.networks.removals.noteRecord(record)
 		r.gateway.noteNetworkRecord(nil, record)
 	}
 }
 
 // handleMessage reports whether message was one of the networks.
-func (service *networkService) handleMessage(p *peer, message wire.Message) (isHandled bool) {
+func (service *networkService) handleMessage(now fabric.Instant, p *peer, message wire.Message) (isHandled bool) {
 	switch message := message.(type) {
 	case *wire.NetworkDigests:
 		p.networks.ReceiveDigests(&service.table, p, message)
@@ -69,6 +71,12 @@ func (service *networkService) handleMessage(p *peer, message wire.Message) (isH
 		p.networks.acknowledgedID = message.ID
 	case *wire.NetworkRecords:
 		service.receiveRecords(p, message)
+	case *wire.NetworkMarker:
+		if p.neighbor != nil {
+			service.markers.addQuery(now, p, message.ID)
+		}
+	case *wire.NetworkReport:
+		service.markers.receiveReport(p, message)
 	default:
 		return false
 	}
@@ -99,6 +107,7 @@ func (service *networkService) applyRecord(record *vrf.Record, isOriginated bool
 		return
 	}
 	r.disk.RecordNetworkChange(record)
+	service.removals.noteRecord(record)
 	if service.changes = append(service.changes, record); isOriginated {
 		service.originated = append(service.originated, record)
 	} else {
@@ -110,6 +119,7 @@ func (service *networkService) applyRecord(record *vrf.Record, isOriginated bool
 // advance sends what is due, and returns the next deadline.
 func (service *networkService) advance(now fabric.Instant) fabric.Instant {
 	r, deadline := service.reflector, fabric.Never
+	service.removals.advance(now)
 	if len(service.originated) > 0 {
 		message := wire.NetworkRecords{Records: service.originated}
 		if service.isAckNeeded {
@@ -119,16 +129,20 @@ func (service *networkService) advance(now fabric.Instant) fabric.Instant {
 		service.sendChanges(r.mesh, &message)
 		service.originated, service.isAckNeeded = nil, false
 	}
-	if len(service.changes) > 0 && now >= service.flushAt {
+	if isDue := len(service.changes) > 0 || service.markers.isDue; isDue && now >= service.flushAt {
 		service.sendChanges(r.clients, &wire.NetworkRecords{Records: service.changes})
 		service.sendChanges(r.mesh, &wire.NetworkRecords{Records: service.relayed})
 		service.changes, service.relayed = nil, nil
+		service.markers.noteFlush()
 		service.flushAt = now.Add(min(time.Duration(len(r.connections))*wakeUpCost, maxNetworkPause))
-	} else if len(service.changes) > 0 {
+	} else if isDue {
 		deadline = service.flushAt
 	}
 	if service.hasPeerWork {
 		deadline = min(deadline, service.servePeers(now))
+	}
+	if service.markers.advance(now); service.removals.hasNews && len(service.removals.pending) > 0 {
+		return now
 	}
 	return deadline
 }

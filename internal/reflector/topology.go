@@ -152,7 +152,7 @@ func (t *topology) updateTopology(now fabric.Instant) {
 	if !t.IsStale() {
 		return
 	}
-	previous, previousSwitches := t.Component, t.Reachable
+	previous := t.Component
 	changes := t.Update()
 	if t.isLocalStale = t.isLocalStale || changes.Missing; changes.Component {
 		r.feed.announceStatus()
@@ -167,7 +167,6 @@ func (t *topology) updateTopology(now fabric.Instant) {
 		p.replica.NeedsRelays = !p.isClosed && t.LacksSession(p.id)
 	}
 	if changes.Reachable {
-		r.networks.noteReachability(now, previousSwitches)
 		r.feed.isVisitDue = true
 		for _, p := range r.clients {
 			p.queue.isUrgent = true

@@ -11,6 +11,5 @@
 | `timeout-arrives-after-rack-returns`, `deleted-address-returns-at-restarted-switch`, `reflector-serves-without-copy-of-restarted-peer` | [starting switches, and a denial of a moved VM](../asked-racks-and-dropped-copies.md) |
 | `siblings-restart-in-control-partition` | siblings that restart in a partition do not know each other, and relay no announcement |
 | `reconnection-at-long-round-trip`, `split-rack-announces-on-one-link`, `last-known-path-with-slow-reflectors`, `rack-prefers-slow-switch-without-path`, `failover-at-long-round-trip`, `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | [missed deadlines](../bugs/open-forwarding-deadlines.md), K49 to K60 |
-| `no-switch-confirms-the-sender` | a cut-off switch [routes only for a sender that some switch in reach knows](../routing-isolation.md#a-sender-without-a-record) |
 | `burst-on-crowded-host-is-deferred`, `withdrawal-waits-for-run-queue` | a long run queue; each file's comment has the cause |
 | any other | [wrong answers of random seeds](../bugs/untraced-wrong-answers.md) |

@@ -23,7 +23,7 @@ func newNetworkCommand() *cobra.Command {
 		Use:   "network",
 		Short: "Route between the tenant segments of a tenant",
 		Long: `A network is one tenant's set of subnets. Every switch routes between them, and is their gateway.
-Each change returns once it is durable, and can be repeated.
+Each change returns once it is durable, and can be repeated. A removal succeeds only once every switch and reflector has it.
 
 Exit codes: 0 on success; 1 if a change is refused, nothing matched, or a listed network is in a conflict; 2 on any other error.`,
 		Example: `  evpn network create blue --vni 50001 -i inventory.yaml
@@ -75,7 +75,7 @@ func addRequiredVNIFlag(command *cobra.Command, vni *fabric.VNI, usage string) {
 }
 
 func addForceFlag(command *cobra.Command, isForced *bool) {
-	command.Flags().BoolVar(isForced, "force", false, "take a VNI that was another network's, although a switch is unreachable; safe only if that switch is off")
+	command.Flags().BoolVar(isForced, "force", false, "succeed although an unreachable switch or reflector lacks the removal of the VNI, and may route it in its former network")
 }
 
 func newCreateNetworkCommand(options *queryOptions) *cobra.Command {
@@ -129,17 +129,21 @@ func newRemoveSubnetCommand(options *queryOptions) *cobra.Command {
 		return changeNetwork(command, options, nodes, request.Network, client.Bind(api.RemoveSubnet, request), fmt.Sprintf("Network %s has no subnet %d.", request.Network, request.VNI))
 	})
 	addRequiredVNIFlag(command, &request.VNI, "the `number` of the tenant segment")
+	addForceFlag(command, &request.IsForced)
 	return command
 }
 
 func newDeleteNetworkCommand(options *queryOptions) *cobra.Command {
-	return options.withRouters(&cobra.Command{
+	var request api.NetworkName
+	command := options.withRouters(&cobra.Command{
 		Use: "delete NETWORK", Short: "Delete a network with its subnets; their VMs stay", Args: cobra.ExactArgs(1),
 		Example: "  evpn network delete blue -i inventory.yaml",
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
-		name := arguments[0]
-		return changeNetwork(command, options, nodes, name, client.Bind(api.DeleteNetwork, api.NetworkName{Network: name}), fmt.Sprintf("Network %s does not exist any more.", name))
+		request.Network = arguments[0]
+		return changeNetwork(command, options, nodes, request.Network, client.Bind(api.DeleteNetwork, request), fmt.Sprintf("Network %s does not exist any more.", request.Network))
 	})
+	addForceFlag(command, &request.IsForced)
+	return command
 }
 
 func newListNetworksCommand(options *queryOptions) *cobra.Command {

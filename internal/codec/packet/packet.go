@@ -26,7 +26,6 @@
 //	LinkProbe       rack(4)                                                        none
 //	LinkAck         rack(4)                                                        none
 //	Routing         rack(4)                                                        entries
-//	SenderQuery     sender(4)                                                      query
 //
 // LinkFrame, ProbeRelay and Announcements may add a LastSeen to their fields, and LinkFrame and Unicast then a CopyID.
 // A Unicast may have an excluded rack(4) instead. On a link, a PathRequest
@@ -184,7 +183,6 @@ var headerSizes = [...]int{
 	KindLinkProbe:     linkHeaderSize,
 	KindLinkAck:       linkHeaderSize,
 	KindRouting:       linkHeaderSize,
-	KindSenderQuery:   prefixSize + 4,
 }
 
 func (kind Kind) hasStamp() bool {
@@ -326,8 +324,6 @@ func Append(buffer []byte, packet *Packet) []byte {
 		return appendAnnouncements(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Announcements)
 	case KindRouting:
 		return append(appendUint32(buffer, packet.Rack), packet.Body...)
-	case KindSenderQuery:
-		return append(appendUint32(buffer, packet.Sender), packet.Body...)
 	case KindAcks:
 		return appendAcks(appendUint32(buffer, packet.Rack), packet.Acks)
 	}
@@ -482,8 +478,6 @@ func Decode(payload []byte, packet *Packet) error {
 		isValid, err = decodeRack(fields[4:], &packet.Rack), decodeAnnouncements(body, packet)
 	case KindRouting:
 		isValid, packet.Body = decodeRack(fields, &packet.Rack), body
-	case KindSenderQuery:
-		packet.Sender, packet.Body = fabric.RouterID(binary.BigEndian.Uint32(fields)), body
 	case KindAcks:
 		isValid, err = decodeRack(fields, &packet.Rack), decodeAcks(body, packet)
 	}

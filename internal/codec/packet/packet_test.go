@@ -41,7 +41,6 @@ func makeSamples() []Packet {
 		{Kind: KindHoldover, Rack: 2, ReceivedAt: 1 << 60},
 		{Kind: KindFloodLease, Rack: 2, RequestedAt: 1 << 60},
 		{Kind: KindFailureNotice, Sender: 1, Suspect: 2},
-		{Kind: KindSenderQuery, Sender: 1, Body: []byte{1, 2}},
 		{Kind: KindRouteRelay, Sender: 1, Rack: 2, Announcements: []Announcement{announcement}},
 		{Kind: KindIdleQuery, Rack: 2, RequestedAt: 3, IdleQuery: IdleQuery{Key: sampleKey, Duration: 4, IsConfirmed: true}},
 		{Kind: KindIdleQuery, Rack: 2, RequestedAt: 3, IdleQuery: IdleQuery{Key: sampleKey, Duration: 4, IsAbsent: true, LocationEpochEnd: 5}},

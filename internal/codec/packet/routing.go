@@ -11,8 +11,6 @@ import (
 const (
 	// KindRouting carries the subnets and the prefixes of a rack's ports on a link, in both directions: Rack, Body.
 	KindRouting Kind = 0x20
-	// KindSenderQuery carries a vrf.SenderQuery between two switches: Sender, Body.
-	KindSenderQuery Kind = 0x21
 )
 
 // The offsets in a frame without VLAN tags.

@@ -160,6 +160,11 @@ func TestRoundTrip(t *testing.T) {
 	requireRoundTrip(t, &RackSegments{IsFinal: true})
 }
 
+func TestNetworkMarkersRoundTrip(t *testing.T) {
+	requireRoundTrip(t, &NetworkMarker{ID: 1 << 63})
+	requireRoundTrip(t, &NetworkReport{ID: 2, Answered: makeIDs[fabric.RouterID](1500), Unanswered: makeIDs[fabric.RouterID](2)})
+}
+
 func drawAddress(property *rapid.T) fabric.Address {
 	return fabric.Address{
 		Key: fabric.Key{

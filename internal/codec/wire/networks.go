@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
@@ -8,6 +9,8 @@ const (
 	subtypeNetworkDigests subtype = iota + 56
 	subtypeNetworkRecords
 	subtypeNetworkAck
+	subtypeNetworkMarker
+	subtypeNetworkReport
 )
 
 // maxNetworkRecordLength exceeds the encoding of every vrf.Record.
@@ -32,6 +35,18 @@ type NetworkRecords struct {
 // NetworkAck answers the NetworkRecords with this AckID.
 type NetworkAck struct{ ID uint64 }
 
+// NetworkMarker follows every record that its sender, a reflector, had when it chose ID. It asks for a NetworkReport.
+type NetworkMarker struct{ ID uint64 }
+
+// NetworkReport says that its sender has every record before the NetworkMarker with this ID: a reflector on its disk.
+type NetworkReport struct {
+	ID uint64
+	// A reflector lists those of its switches that have said so since the marker arrived, and the others that have racks.
+	Answered, Unanswered []fabric.RouterID
+}
+
+func (*NetworkMarker) isMessage()  {}
+func (*NetworkReport) isMessage()  {}
 func (*NetworkDigests) isMessage() {}
 func (*NetworkRecords) isMessage() {}
 func (*NetworkAck) isMessage()     {}
@@ -46,6 +61,11 @@ func appendNetworkMessage(buffer []byte, message Message) []byte {
 		}
 	case *NetworkAck:
 		output = output.begin(subtypeNetworkAck).putInteger(message.ID, 8)
+	case *NetworkMarker:
+		output = output.begin(subtypeNetworkMarker).putInteger(message.ID, 8)
+	case *NetworkReport:
+		output, _ = putList(output.begin(subtypeNetworkReport).putInteger(message.ID, 8), message.Unanswered, MaxListLength)
+		output, _ = putList(output, message.Answered, max(0, MaxListLength-len(message.Unanswered)))
 	case *NetworkRecords:
 		output = output.begin(subtypeNetworkRecords)
 		for _, record := range message.Records {
@@ -73,6 +93,10 @@ func readNetworkMessage(input *reader, kind subtype) Message {
 		return message
 	case subtypeNetworkAck:
 		return &NetworkAck{ID: input.readInteger(8)}
+	case subtypeNetworkMarker:
+		return &NetworkMarker{ID: input.readInteger(8)}
+	case subtypeNetworkReport:
+		return &NetworkReport{ID: input.readInteger(8), Unanswered: readList(input, nil, isValidRouterID), Answered: readList(input, nil, isValidRouterID)}
 	case subtypeNetworkRecords:
 		message := &NetworkRecords{}
 		for input.readBool() {

@@ -8,7 +8,7 @@ const (
 	FailoverDeadline = 500 * time.Millisecond
 	// MoveDeadline is the promised time in which a record reaches every switch.
 	MoveDeadline = time.Second
-	// NetworkRecordDelay is the time in which a record of a network reaches a reachable switch and its racks, or that switch becomes unreachable.
+	// NetworkRecordDelay is the time in which a record of a network reaches a reachable node, or that node becomes unreachable. A forced call waits that long.
 	NetworkRecordDelay = time.Second
 	// MaxAnnouncementInterval is the longest time between a rack's repetitions of an announcement without an ack.
 	MaxAnnouncementInterval = time.Second

@@ -19,20 +19,27 @@ var (
 	ErrConflict       = api.Errorf(api.CodeConflict, "conflict")
 )
 
-// FindNetwork returns the live network whose ID or only name is name.
+// FindNetwork returns the live network whose ID or only name is name. An ID that is another network's name selects neither.
 func (table *Table) FindNetwork(name string) (NetworkID, error) {
-	var id NetworkID
-	if id.UnmarshalText([]byte(name)) == nil && table.GetNetwork(id) != nil {
+	id, isID := table.findID(name)
+	switch records := table.byName[name]; {
+	case isID && len(records) > 0 && NetworkID(records[0].Owner) != id:
+		return 0, fmt.Errorf("%w: %q is an ID, and also the name of network %v: use that ID, or the other network's name", ErrConflict, name, NetworkID(records[0].Owner))
+	case isID && table.GetNetwork(id) != nil:
 		return id, nil
-	}
-	switch records := table.byName[name]; len(records) {
-	case 0:
+	case len(records) == 0:
 		return 0, fmt.Errorf("%w: %q", ErrUnknownNetwork, name)
-	case 1:
+	case len(records) == 1:
 		return NetworkID(records[0].Owner), nil
 	default:
 		return 0, fmt.Errorf("%w: %d networks are named %q: use an ID, such as %v or %v", ErrConflict, len(records), name, NetworkID(records[0].Owner), NetworkID(records[1].Owner))
 	}
+}
+
+// findID reports whether text is the ID of a network, which may be deleted.
+func (table *Table) findID(text string) (id NetworkID, isFound bool) {
+	err := id.UnmarshalText([]byte(text))
+	return id, err == nil && table.Get(GetNetworkKey(id)) != nil
 }
 
 func (table *Table) describeClaim(vni fabric.VNI, id NetworkID) string {
@@ -55,11 +62,14 @@ func (table *Table) PlanNetwork(at fabric.Timestamp, network *Network, drawID fu
 	if len(named) > 0 {
 		return nil, fmt.Errorf("%w: network %s exists with VNI %d", ErrConflict, network.Name, named[0].Value.(*Network).VNI)
 	}
+	if id, isID := table.findID(network.Name); isID {
+		return nil, fmt.Errorf("%w: the name %s is the ID of network %v", ErrConflict, network.Name, id)
+	}
 	if claimants := table.ListClaimants(network.VNI); len(claimants) > 0 {
 		return nil, fmt.Errorf("%w: %s", ErrConflict, table.describeClaim(network.VNI, claimants[0]))
 	}
 	id := NetworkID(0)
-	for id == 0 || table.Get(GetNetworkKey(id)) != nil || table.networks[id] != nil {
+	for id == 0 || table.Get(GetNetworkKey(id)) != nil || table.networks[id] != nil || table.byName[id.String()] != nil {
 		id = NetworkID(drawID()) & MaxNetworkID
 	}
 	return table.MakeSuccessor(at, GetNetworkKey(id), network), nil
@@ -116,15 +126,22 @@ func (table *Table) PlanNetworkDeletion(at fabric.Timestamp, name string) (*Reco
 	return table.MakeSuccessor(at, GetNetworkKey(id), nil), nil
 }
 
-// GetReleaseTime returns when a network other than id last gave up the subnet vni, which no other has now, or zero.
-func (table *Table) GetReleaseTime(vni fabric.VNI, id NetworkID) (releasedAt fabric.Timestamp) {
+// ListReleases returns the removals by which networks other than id have given up the subnet vni, which no other has now.
+func (table *Table) ListReleases(vni fabric.VNI, id NetworkID) (removals []*Record) {
 	for _, record := range table.subnetsByVNI[vni] {
-		if former := NetworkID(record.Owner); former != id {
-			if network := table.Get(GetNetworkKey(former)); network != nil && !record.IsWithdrawn() {
-				record = network
-			}
-			releasedAt = max(releasedAt, fabric.Timestamp(record.Sequence))
+		former := NetworkID(record.Owner)
+		if network := table.Get(GetNetworkKey(former)); network != nil && network.IsWithdrawn() && (!record.IsWithdrawn() || table.IsConfirmed(network)) {
+			record = network
+		}
+		if former != id && record.IsWithdrawn() {
+			removals = append(removals, record)
 		}
 	}
-	return releasedAt
+	return removals
+}
+
+// IsConfirmed reports whether every node has had removal, or a later removal of its key.
+func (table *Table) IsConfirmed(removal *Record) bool {
+	confirmation := table.Get(removal.getConfirmationKey())
+	return confirmation != nil && confirmation.Sequence >= removal.Sequence
 }

@@ -137,6 +137,9 @@ func (input *reader) readValue(kind Kind) (value Value) {
 	switch {
 	case !input.readBool():
 		return nil
+	case kind == KindConfirmation:
+		input.require(false)
+		return nil
 	case kind == KindNetwork:
 		value = &Network{VNI: input.readVNI(), Name: string(input.readBytes(int(input.readInteger(1))))}
 	case kind == KindSubnet:

@@ -1,5 +1,5 @@
 // Package vrf defines the records of routing between tenant segments, and the table that every switch and reflector
-// builds from them. A network is one tenant's IP VRF. The four kinds of record share one key, order, digest and codec.
+// builds from them. A network is one tenant's IP VRF. The kinds of record share one key, order, digest and codec.
 package vrf
 
 import (
@@ -47,6 +47,8 @@ const (
 	KindDeclaration
 	// KindExternalRoute has the router ID of a gateway as its owner, and a slot as its index.
 	KindExternalRoute
+	// KindConfirmation says that every node has had a removal. It has the owner, index and sequence of that, and no value.
+	KindConfirmation
 )
 
 // Key identifies a record.
@@ -91,6 +93,18 @@ type Value interface {
 
 // IsWithdrawn reports whether record is a tombstone.
 func (record *Record) IsWithdrawn() bool { return record.Value == nil }
+
+// IsRemoval reports whether record is the tombstone of a network or a subnet.
+func (record *Record) IsRemoval() bool { return record.IsWithdrawn() && record.Kind <= KindSubnet }
+
+// MakeConfirmation returns the KindConfirmation of record, a removal.
+func (record *Record) MakeConfirmation() *Record {
+	return &Record{Key: record.getConfirmationKey(), Sequence: record.Sequence}
+}
+
+func (key Key) getConfirmationKey() Key {
+	return Key{Kind: KindConfirmation, Owner: key.Owner, Index: key.Index}
+}
 
 // Supersedes reports whether record replaces other, a record with the same key. The order is total.
 func (record *Record) Supersedes(other *Record) bool {

@@ -150,6 +150,8 @@ func (key Key) isValid() bool {
 		return key.Owner != 0 && key.Index == 0
 	case KindSubnet:
 		return key.Owner != 0 && ValidateVNI(fabric.VNI(key.Index)) == nil
+	case KindConfirmation:
+		return key.Owner != 0 && (key.Index == 0 || ValidateVNI(fabric.VNI(key.Index)) == nil)
 	case KindDeclaration:
 		return key.Owner-1 < uint64(fabric.MaxRackID) && key.Index < MaxRackSlots
 	case KindExternalRoute:

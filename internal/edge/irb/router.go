@@ -25,7 +25,6 @@ type Router struct {
 	flows   flowcache.Cache[flow]
 	pending pendingQueue
 	racks   rackExchange
-	senders senderChecks
 	// errorBuckets limits the ICMP errors of each network. Like the table's record of a network, an entry is never dropped.
 	errorBuckets map[vrf.NetworkID]fabric.TokenBucket
 	// verified holds the recent destinations in this switch's racks.
@@ -94,12 +93,7 @@ func (r *Router) findNetwork(from origin) vrf.NetworkID {
 
 // RouteFrame handles p, a frame from the rack of l to the gateway's MAC.
 func (r *Router) RouteFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
-	q := &request{origin: origin{vni: p.VNI, rack: l.Rack}, frame: p.Frame, arrivedAt: now}
-	if r.isCutOff() && !r.precedesIsolation(now, p) {
-		r.senders.routeIfConfirmed(now, r, q)
-	} else {
-		r.route(now, q)
-	}
+	r.route(now, &request{origin: origin{vni: p.VNI, rack: l.Rack}, frame: p.Frame, arrivedAt: now})
 }
 
 // RouteVXLAN handles a frame that vtep has sent in the L3 VNI vni.
@@ -197,9 +191,8 @@ func (r *Router) Advance(now fabric.Instant) fabric.Instant {
 		return fabric.Never
 	}
 	r.pollRacks(now)
-	r.senders.advance(now, r)
 	return r.advancePending(now)
 }
 
-// CountHeld returns the number of frames that wait for a host, or for the confirmation of their sender.
-func (r *Router) CountHeld() int { return r.pending.usage[0].frameCount + r.senders.frameCount }
+// CountHeld returns the number of frames that wait for a host.
+func (r *Router) CountHeld() int { return r.pending.usage[0].frameCount }

@@ -29,6 +29,9 @@ func (w *Writer) RecordNetworkChange(record *vrf.Record) {
 // GetNetworkPosition returns the position of every change of the networks so far.
 func (w *Writer) GetNetworkPosition() Position { return w.networks.enqueued }
 
+// AwaitNetworks makes the next commit due if the disk lacks a change of the networks.
+func (w *Writer) AwaitNetworks() { w.networks.isAwaited = len(w.networks.dirty) > 0 }
+
 // AreNetworksStored reports whether the disk holds every change of the networks up to position.
 func (w *Writer) AreNetworksStored(position Position) bool { return position <= w.networks.stored }
 

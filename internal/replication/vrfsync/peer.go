@@ -65,6 +65,9 @@ func (peer *Peer) HasUnsent() bool {
 	return peer.isAnswerDue || peer.unsent != [len(peer.unsent)]uint64{}
 }
 
+// HasSentTable reports whether the peer had, or has been sent, every record of the table, provided that each change has gone to SendChanges.
+func (peer *Peer) HasSentTable() bool { return !peer.isAnswerAwaited && !peer.HasUnsent() }
+
 // SendChanges sends message. If the peer has a backlog of window bytes it leaves the records to SendBuckets, so no queue grows.
 func (peer *Peer) SendChanges(transport Transport, message *wire.NetworkRecords, window int) {
 	if transport.GetBacklog() < window {

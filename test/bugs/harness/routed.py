@@ -1,6 +1,7 @@
 """Guests of a Deployment whose tenant segments are subnets of a network."""
 
-from harness.guests import Guest, InterfaceGuest
+from harness.guests import Guest, InterfaceGuest, receive_all
+from harness.system import require_condition, run_command
 
 
 def add_network(fabric, name, l3_vni, subnet_vnis, flags=""):
@@ -29,3 +30,23 @@ def attach_guest(fabric, number, rack, vni, interface=None, should_wait=True, **
     if should_wait and state != "durable":
         raise RuntimeError(f"VM {guest.mac} is {state}, expected durable")
     return guest
+
+
+def count_datagrams(sender, receiver):
+    """Return how many of 20 datagrams of the guest sender arrive at the guest receiver."""
+    with sender.open_udp_socket() as source, receiver.open_udp_socket(9000) as destination:
+        for _ in range(20):
+            source.sendto(b"payload", (receiver.ip, 9000))
+        return len(receive_all(destination, 1))
+
+
+def check_removal_precedes_reuse(fabric, server, number):
+    """Repeat the removal of subnet 102 from blue until it succeeds, then start a later tenant's guest number there, and check both directions."""
+    command = "network remove-subnet blue --vni 102 --node rr-1 -i inventory.yaml"
+    if fabric.run_evpn(command)[0] != 0:
+        fabric.check_equal("exit status of the repeated removal", fabric.run_evpn(command)[0], 1)
+        run_command("nft flush ruleset")
+        require_condition(lambda: fabric.run_evpn(command)[0] == 0, "the removal succeeds after the heal", 30)
+    later = attach_guest(fabric, number, 1, 102, should_wait=False)
+    later.run_command("ip neighbor replace 10.0.2.1 lladdr be:00:00:00:00:01 dev eth0")
+    fabric.check_equal("datagrams from the later tenant to blue, and back", [count_datagrams(later, server), count_datagrams(server, later)], [0, 0])

@@ -5,13 +5,14 @@ One reflector is stopped during the reassignment. Its site later loses power, an
 Cause: NetworkChange.checkReassignment requires the removal only at the switches, which store nothing. The reflector serves
 its old subnet record, and the restarted switch routes by that.
 
---control keeps the reflector running during the reassignment.
+If the calls fail, the reflector returns, and add-subnet is repeated. --control keeps the reflector running during the reassignment.
 """
 import time
 
 from harness.fabric import run_scenario
 from harness.routing import create_network, start_guest
 from harness.system import require_condition
+from harness.testbed import StatusError
 
 SITE = ("reflector-3", "switch-1", "rack-1")
 
@@ -26,8 +27,15 @@ def check_product(fabric, is_control):
     time.sleep(1)
     if not is_control:
         fabric.stop_node("reflector-3")
-    fabric.call_api("reflector-1", "networks/remove-subnet", {"network": "blue", "vni": 102})
-    fabric.call_api("reflector-1", "networks/add-subnet", {"network": "red", "vni": 102, "gateways": ["10.0.2.1/24"]})
+    for path, request in (("remove-subnet", {"network": "blue"}), ("add-subnet", {"network": "red", "gateways": ["10.0.2.1/24"]})):
+        try:
+            fabric.call_api("reflector-1", "networks/" + path, {**request, "vni": 102})
+        except StatusError as error:
+            fabric.check_true(f"{path} fails only for the stopped reflector", not is_control and "has not reached reflector" in str(error), str(error))
+            if path == "add-subnet":
+                fabric.start_node("reflector-3")
+                require_condition(lambda: fabric.has_status("reflector-3", "serving"), "reflector-3 is serving", 30)
+                fabric.call_api("reflector-1", "networks/" + path, {**request, "vni": 102})
     require_condition(lambda: all([network["name"] for network in fabric.call_api(name, "networks", {"vni": 102})] == ["red"] for name in ("switch-1", "switch-2")),
                       "every switch has the VNI in red")
     time.sleep(2)

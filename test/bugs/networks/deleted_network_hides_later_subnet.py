@@ -24,10 +24,10 @@ def check_product(fabric, is_control):
     left, right = ("{" + ",".join(fabric.get_ip(f"{role}-{number}") for role in ("reflector", "switch", "rack")) + "}" for number in (1, 2))
     fabric.set_drop_rules([f"ip saddr {left} ip daddr {right}", f"ip saddr {right} ip daddr {left}"])
     time.sleep(2)
-    fabric.call_api("reflector-1", "networks/remove-subnet", {"network": "blue", "vni": 102})
+    fabric.call_api("reflector-1", "networks/remove-subnet", {"network": "blue", "vni": 102, "force": True})
     fabric.call_api("reflector-1", "networks/add-subnet", {"network": "red", "vni": 102, "gateways": ["10.0.2.1/24"], "force": True})
     if not is_control:
-        fabric.call_api("reflector-2", "networks/delete", {"network": "blue"})
+        fabric.call_api("reflector-2", "networks/delete", {"network": "blue", "force": True})
     time.sleep(1)
     fabric.set_drop_rules([])
     require_condition(lambda: [network["name"] for network in fabric.call_api("switch-2", "networks", {"vni": 102})] == ["red"], "red alone has the VNI", 20)

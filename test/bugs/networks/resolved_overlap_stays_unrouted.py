@@ -33,7 +33,7 @@ def check_product(fabric, is_control):
     if not is_control:
         fabric.stop_node("reflector-3")
         time.sleep(1)
-    fabric.call_api("reflector-1", "networks/remove-subnet", {"network": "blue", "vni": 103})
+    fabric.call_api("reflector-1", "networks/remove-subnet", {"network": "blue", "vni": 103, "force": True})
     require_condition(lambda: not any(count_conflicts(fabric, name) for name in ("reflector-1", "switch-1", "switch-2")), "no conflict is listed")
     wait_until(lambda: client.count_ping_replies(server.ip, 1) == 1, 20)
     fabric.check_equal("replies to 10 routed pings", client.count_ping_replies(server.ip), 10)

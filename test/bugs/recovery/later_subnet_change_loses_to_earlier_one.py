@@ -14,8 +14,8 @@ def check_product(fabric, is_control):
     add_network(fabric, "blue", 5001, [101])
     if not is_control:
         fabric.partition_nodes(["rr-1", "leaf-1"], ["rr-2", "leaf-2"])
-    for name, change in (("rr-1", "remove-subnet blue --vni 101"), ("rr-1", "add-subnet blue --vni 102 --gateway 10.0.2.1/24"),
-                         ("rr-2", "add-subnet blue --vni 101 --gateway 10.0.1.1/24"), ("rr-2", "remove-subnet blue --vni 102")):
+    for name, change in (("rr-1", "remove-subnet blue --vni 101 --force"), ("rr-1", "add-subnet blue --vni 102 --gateway 10.0.2.1/24"),
+                         ("rr-2", "add-subnet blue --vni 101 --gateway 10.0.1.1/24"), ("rr-2", "remove-subnet blue --vni 102 --force")):
         fabric.run_evpn(f"network {change} --node {name} -i inventory.yaml", 0)
     run_command("nft flush ruleset")
 

@@ -32,7 +32,7 @@ def check_product(fabric, is_control):
     require_condition(lambda: fabric.get_rack(migrant.mac, "leaf-1", 102) == 2, "leaf-1 has the record of the VM")
     if not is_control:
         fabric.partition_nodes(["leaf-1"], ["rr-1", "rr-2"])
-    fabric.run_evpn("network remove-subnet blue --vni 102 --node rr-1 -i inventory.yaml", 0)
+    fabric.run_evpn("network remove-subnet blue --vni 102 --force --node rr-1 -i inventory.yaml", 0)
     fabric.run_evpn(REASSIGNMENT)
     fabric.call_api("racks-2", "vm/detach", {"rack": 2, "vni": 102, "mac": migrant.mac, "migration": True})
     fabric.call_api("racks-1", "vm/attach", {"rack": 1, "vni": 102, "mac": migrant.mac, "ip": migrant.ip, "managed": True, "interface": "migrant"})

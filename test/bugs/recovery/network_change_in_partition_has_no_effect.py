@@ -17,7 +17,7 @@ def check_product(fabric, is_control):
     add_network(fabric, "blue", 5001, [101])
     if not is_control:
         fabric.partition_nodes(["rr-1", "leaf-1"], ["rr-2", "leaf-2"])
-    for change in ("delete blue", "create red --vni 5002"):
+    for change in ("delete blue --force", "create red --vni 5002"):
         fabric.run_evpn(f"network {change} --node rr-1 -i inventory.yaml", 0)
     commands = [f"network {change} --node rr-2 -i inventory.yaml" for change in ("create blue --vni 5001", "delete red")]
     processes = [fabric.start_evpn(command) for command in commands]

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """A switch whose reflector is behind a partition routes nothing between a network and a later tenant's VM in a VNI that has left it.
 
---control cuts the switch off from that reflector too.
+Either remove-subnet fails, or nothing leaks. --control cuts the switch off from that reflector too.
 """
 import time
 
 from harness.deployment import require_condition, run_scenario
-from harness.routed import add_network, attach_guest
+from harness.routed import add_network, attach_guest, check_removal_precedes_reuse
 
 
 def check_product(fabric, is_control):
@@ -20,11 +20,7 @@ def check_product(fabric, is_control):
     fabric.partition_nodes(far_names, [name for name in fabric.list_nodes() if name not in far_names])
     # The failure detection of each node ends meanwhile.
     time.sleep(5)
-    fabric.call_api("rr-1", "networks/remove-subnet", {"network": "blue", "vni": 102})
-    # A reassignment to another network would wait for 1 s.
-    time.sleep(2)
-    later = attach_guest(fabric, 12, 1, 102, should_wait=False)
-    fabric.check_equal("replies from blue to 20 pings of the later tenant", later.count_ping_replies(server.ip, 20), 0)
+    check_removal_precedes_reuse(fabric, server, 12)
 
 
 run_scenario(check_product)

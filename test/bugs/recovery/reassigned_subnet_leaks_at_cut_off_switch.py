@@ -30,7 +30,7 @@ def check_product(fabric, is_control):
     if not is_control:
         fabric.partition_nodes(["leaf-1"], ["rr-1", "rr-2"])
     require_condition(lambda: count_delivered(blue) == DATAGRAM_COUNT, "blue reaches its subnet")
-    change_network("remove-subnet blue --vni 102", "rr-1")
+    change_network("remove-subnet blue --vni 102 --force", "rr-1")
     status, _ = fabric.run_evpn("network add-subnet red --vni 102 --gateway 10.0.2.1/24 --node rr-1 -i inventory.yaml")
     fabric.check_equal("exit status of the reassignment without --force", status, 0 if is_control else 1)
     change_network("add-subnet red --vni 102 --gateway 10.0.2.1/24 --force", "rr-1")

@@ -2,10 +2,10 @@
 """A cut-off switch routes nothing between a network and a later tenant's VM in a VNI that has left it.
 
 The later VM has the MAC and IP of a deleted one, as with an orchestrator that derives the MAC from the IP.
---control gives it another MAC and IP.
+Either remove-subnet fails, or nothing leaks. --control gives it another MAC and IP.
 """
 from harness.deployment import require_condition, run_scenario
-from harness.routed import add_network, attach_guest
+from harness.routed import add_network, attach_guest, check_removal_precedes_reuse
 
 
 def check_product(fabric, is_control):
@@ -17,9 +17,7 @@ def check_product(fabric, is_control):
     fabric.partition_nodes(["leaf-1"], ["rr-1", "rr-2"])
     require_condition(lambda: not fabric.get_status("leaf-1")["detail"]["serving"], "leaf-1 has lost its reflectors")
     fabric.detach_vm(1, former.mac, 102)
-    fabric.run_evpn("network remove-subnet blue --vni 102 -i inventory.yaml", 0)
-    later = attach_guest(fabric, 12 if is_control else 11, 1, 102, should_wait=False)
-    fabric.check_equal("replies from blue to 20 pings of the later tenant", later.count_ping_replies(server.ip, 20), 0)
+    check_removal_precedes_reuse(fabric, server, 12 if is_control else 11)
 
 
 run_scenario(check_product)

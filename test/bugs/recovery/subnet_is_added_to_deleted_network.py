@@ -15,7 +15,7 @@ def check_product(fabric, is_control):
     require_condition(lambda: all("blue" in list_subnet_vnis(fabric, name) for name in ("rr-1", "rr-2")), "each reflector has the network")
     if not is_control:
         fabric.partition_nodes(["rr-1", "leaf-1"], ["rr-2", "leaf-2"])
-    fabric.run_evpn("network delete blue --node rr-1 -i inventory.yaml --timeout 30s", 0)
+    fabric.run_evpn("network delete blue --force --node rr-1 -i inventory.yaml --timeout 30s", 0)
     if is_control:
         require_condition(lambda: not list_subnet_vnis(fabric, "rr-2"), "rr-2 has the deletion")
     status, _ = fabric.run_evpn("network add-subnet blue --vni 101 --gateway 10.0.1.1/24 --node rr-2 -i inventory.yaml --timeout 30s")

@@ -1,4 +1,4 @@
-# With import: on_demand and no reflector, a VM has moved, and the switches that have its record are dead or behind a partition. Its new switch routes nothing for it.
+# With import: on_demand and no reflector, a VM has moved, and the switches that have its record are dead or behind a partition. Its new switch routes for it.
 seed: 650200030
 topology:
     sites: 1
