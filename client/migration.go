@@ -32,6 +32,10 @@ func (migration Migration) getTargetName() api.VMName {
 	return api.VMName{Rack: migration.TargetRack, VNI: migration.VM.VNI, MAC: migration.VM.MAC}
 }
 
+func (migration Migration) newUnknownVMError() error {
+	return api.Errorf(api.CodeNotFound, "rack %d does not host the VM %v of VNI %d", migration.VM.Rack, migration.VM.MAC, migration.VM.VNI)
+}
+
 // callUninterrupted ignores the end of ctx, such as by a signal: once a VM has left its rack, it must reach another or return.
 func callUninterrupted[Request, Response any](ctx context.Context, operation api.Operation[Request, Response], client *Client, request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stepTimeout)
@@ -54,6 +58,9 @@ func (migration Migration) Move(ctx context.Context) (api.VM, error) {
 	}
 	offer, err := callUninterrupted(ctx, api.BeginMigration, source, request)
 	switch {
+	case api.GetErrorCode(err) == api.CodeNotFound && previous != nil && previous.State.IsActive():
+		// The source has ended the migration that this call repeats.
+		return previous.VM, nil
 	case IsRefusal(err) || isDialError(err):
 		return offer, err
 	case err != nil:
@@ -146,7 +153,7 @@ func (migration Migration) Prepare(ctx context.Context, device api.Device) (api.
 	case err != nil:
 		return api.VM{}, err
 	case source == nil:
-		return api.VM{}, api.Errorf(api.CodeNotFound, "rack %d does not host the VM %v of VNI %d", name.Rack, name.MAC, name.VNI)
+		return api.VM{}, migration.newUnknownVMError()
 	case !source.State.IsActive():
 		return api.VM{}, api.Errorf(api.CodeWrongState, "the VM is %s in rack %d, expected one that runs there", source.State, name.Rack)
 	}
@@ -164,6 +171,9 @@ func (migration Migration) Prepare(ctx context.Context, device api.Device) (api.
 	if migration.isWithinRack() {
 		device = api.Device{TAP: vm.TAP, Interface: vm.Interface, Namespace: vm.Namespace}
 		return api.PrepareDevice.Call(ctx, migration.Source, api.DeviceRequest{VMName: name, Device: device})
+	}
+	if source.NextDevice != nil {
+		return vm, api.Errorf(api.CodeConflict, "a migration within rack %d is prepared: cancel that with activate", name.Rack)
 	}
 	if vm, err = migration.attachInactiveVM(ctx, vm); err != nil {
 		return vm, err
@@ -204,9 +214,14 @@ func (migration Migration) Finish(ctx context.Context) (api.VM, error) {
 }
 
 // Cancel detaches the destination, and gives the address and its frames back to the source. The call can be repeated.
+// It fails after Finish, and within a rack after the guest's RARP.
 func (migration Migration) Cancel(ctx context.Context) (api.VM, error) {
 	var detachErr error
 	if !migration.isWithinRack() {
+		// After Finish, the destination has the only port.
+		if source, err := migration.Source.FindVM(ctx, migration.VM); err != nil || source == nil {
+			return api.VM{}, cmp.Or(err, migration.newUnknownVMError())
+		}
 		_, detachErr = migration.Destination.DetachVM(ctx, api.DetachRequest{VMName: migration.getTargetName(), IsMigration: true, IsMissingOK: true})
 	}
 	// The guest needs its frames also if the destination has failed.

@@ -84,3 +84,12 @@ func TestCancelActivatesSourceIfDestinationDoesNotRespond(t *testing.T) {
 		t.Errorf("the error is %v, expected that of the destination, and an activation of the source", err)
 	}
 }
+
+func TestCancelAfterFinishKeepsDestination(t *testing.T) {
+	source, destination := startMockNode(t), startMockNode(t)
+	handleConstant(source, api.ListVMs, nil, nil)
+	migration := Migration{VM: testVM.GetName(), Source: source.client, TargetRack: 2, Destination: destination.client}
+	if _, err := migration.Cancel(t.Context()); api.GetErrorCode(err) != api.CodeNotFound || hasReceived(destination, api.DetachVM) {
+		t.Errorf("the error is %v, expected %s and no detach", err, api.CodeNotFound)
+	}
+}

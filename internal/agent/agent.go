@@ -38,7 +38,9 @@ type Agent struct {
 	host    *rack.Host
 	store   *vmstore.Store
 	changes changeSet
-	locks   vmLocks
+	locks   lockTable[api.VMName]
+	// nameLocks orders the attaches and detaches with one port name. Such a lock is taken before that of a VM.
+	nameLocks lockTable[portNameKey]
 	// attachments holds the VMs that the API has attached, and detachments those of which a restart must know that
 	// they have left. No VM is in both.
 	attachments map[api.VMName]*attachment
@@ -107,6 +109,7 @@ func (agent *Agent) takeSnapshot(name api.VMName) vmSnapshot {
 	if attached := snapshot.attached; attached != nil {
 		snapshot.saved.IsConfigured = attached.origin.IsConfigured
 		snapshot.saved.Identity, snapshot.saved.WasAttachedInactive = attached.origin.Identity, attached.origin.WasAttachedInactive
+		snapshot.saved.FormerDevice, snapshot.saved.ReturnedFrom = attached.origin.FormerDevice, attached.origin.ReturnedFrom
 		if agent.host.IsDeletionPending(name.Rack, name.GetKey()) {
 			snapshot.saved.Deletion = attached.origin.Deletion
 		}
@@ -153,31 +156,35 @@ func (agent *Agent) detachVM(request api.DetachRequest) (api.VM, error) {
 	if request.IsMigration && request.ShouldReturnToHost {
 		return api.VM{}, api.Errorf(api.CodeInvalid, "expected either migration or return_to_host, not both")
 	}
+	defer agent.lockPortName(portNameKey{request.Rack, request.PortName})()
 	if err := agent.resolvePortName(&request); err != nil {
 		return api.VM{}, err
 	}
 	defer agent.locks.lockVM(request.VMName)()
-	snapshot, err := agent.inspectHostedVM(request.VMName)
-	if err != nil {
+	snapshot, err := agent.inspectVM(request.VMName)
+	isOffered, saved := snapshot.detached.hasOffer(), &snapshot.saved
+	if isOffered {
+		saved = &snapshot.detached.Last
+	} else if err = cmp.Or(err, snapshot.hostErr); err != nil {
 		return api.VM{}, err
 	}
-	if request.PortName != "" && request.PortName != snapshot.saved.PortName {
+	switch {
+	case request.PortName != "" && request.PortName != saved.PortName:
 		// The VM was replaced before this call had its lock.
 		return api.VM{}, newUnknownNameError(&request)
+	case request.IsMigration && isOffered:
+		return saved.getNextLocationEpoch(), agent.forgetOffer(&snapshot)
+	case request.IsMigration:
+		return saved.getNextLocationEpoch(), agent.leaveRack(&snapshot, openMigration{}, false)
 	}
-	if request.IsMigration {
-		return snapshot.saved.getNextLocationEpoch(), agent.leaveRack(&snapshot, nil, false)
-	}
-	vm, detached := snapshot.saved.VM, &detachment{Last: snapshot.saved}
+	vm := saved.VM
 	// An attach of the response would reserve a learned MAC.
 	listed, _ := vm.SplitMACs()
 	vm.SetMACs(listed, nil)
-	if vm.IsMigration, vm.IsInactive, vm.Sequence = false, false, 0; snapshot.saved.State.IsActive() && vm.IsManaged {
-		detached.IsDeleting = true
-	} else if snapshot.saved.State.IsActive() {
-		detached.SilentSince = time.Now()
+	if vm.IsMigration, vm.IsInactive, vm.Sequence = false, false, 0; isOffered {
+		return vm, agent.deleteOfferedVM(&snapshot, request.ShouldReturnToHost)
 	}
-	device, err := agent.removeVM(&snapshot, detached)
+	device, err := agent.removeVM(&snapshot, newDeletion(saved))
 	if device != nil {
 		device.Release(request.ShouldReturnToHost)
 	}
@@ -188,12 +195,14 @@ func (agent *Agent) detachVM(request api.DetachRequest) (api.VM, error) {
 func (agent *Agent) ActivateVM(_ context.Context, name api.VMName) (api.VM, error) {
 	defer agent.locks.lockVM(name)()
 	snapshot, err := agent.inspectHostedVM(name)
-	if err = cmp.Or(err, agent.Local.cancelStandby(snapshot.attached)); err != nil {
+	if err = cmp.Or(err, agent.Local.checkCancellation(&snapshot)); err != nil {
 		return api.VM{}, err
 	}
 	if err := agent.saveActivation(name); err != nil {
 		return api.VM{}, err
 	}
+	// The record has no standby by now, so a failure of this save loses nothing.
+	_ = agent.Local.cancelStandby(snapshot.attached)
 	return agent.changeVM(name, agent.host.ActivateVM)
 }
 

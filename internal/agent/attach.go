@@ -135,6 +135,7 @@ func (agent *Agent) findDeviceOwner(identity tap.Identity) *attachment {
 // It returns the attachment that a refusal by a switch must remove: none that was there before, or replaces a running one.
 func (agent attacher) addOrRepeat(ctx context.Context, request *attachRequest) (removable *attachment, err error) {
 	name := request.GetName()
+	defer agent.lockPortName(getPortNameKey(&request.VM))()
 	defer agent.locks.lockVM(name)()
 	request.admissionDeadline = time.Now().Add(admissionTimeout)
 	previous, err := agent.inspectVM(name)

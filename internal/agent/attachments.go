@@ -25,7 +25,7 @@ const (
 
 // attachment is a VM that the API has attached.
 type attachment struct {
-	// origin is the VM as the rack has received it. Only an update, or a migration within the rack, changes it.
+	// origin is the VM as the rack has received it. Only an update, or a migration, changes it.
 	origin savedVM
 	// isRestored and abortedOffer are those of rack.Arrival.
 	isRestored   bool
@@ -34,8 +34,6 @@ type attachment struct {
 	device Device
 	// standby is nil unless a migration within the rack is prepared.
 	standby *standby
-	// abandonedOffer is that of the migration from which the VM has returned by a timeout, or nil.
-	abandonedOffer *api.VM
 
 	// The loop owns the remaining fields. watched is the device whose frames it reads.
 	watched Device
@@ -71,7 +69,7 @@ func (agent *Agent) addVM(added, previous *attachment) error {
 	sharesDevice := previous != nil && previous.device == added.device
 	name, apply := added.origin.GetName(), func(now fabric.Instant) error { return agent.hostVM(now, added) }
 	var err error
-	if added.abandonedOffer == nil {
+	if added.origin.ReturnedFrom.Offer == nil {
 		err = agent.saveAndApply(name, &added.origin, apply)
 	} else {
 		// No caller would repeat this return, so it does not depend on the disk.
@@ -143,7 +141,7 @@ func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 func (agent *Agent) removeVM(snapshot *vmSnapshot, detached *detachment) (Device, error) {
 	name := snapshot.saved.GetName()
 	apply := func(now fabric.Instant) error { return agent.applyDetachment(now, detached) }
-	detached.Last.Standby = nil
+	detached.Last.Standby, detached.Last.FormerDevice, detached.Last.ReturnedFrom = nil, nil, openMigration{}
 	if err := agent.saveDetachment(detached, snapshot.isConfigured, apply); err != nil {
 		return nil, err
 	}
@@ -168,6 +166,21 @@ func (agent *Agent) applyDetachment(now fabric.Instant, detached *detachment) (e
 		agent.endAnsweredDeletion(name)
 	}
 	return err
+}
+
+// announceDeletion runs on the loop, or before it. It announces the withdrawal of deleted, a VM that has left, unless that is nil.
+func (agent *Agent) announceDeletion(now fabric.Instant, deleted *savedVM) error {
+	if deleted == nil {
+		return nil
+	}
+	name, arrival := deleted.GetName(), newArrival(&deleted.VM)
+	arrival.IsRestored, arrival.Revision, arrival.LocationEpochTimes = true, deleted.Revision, deleted.LocationEpochTimes
+	// Only a configured VM is there.
+	_, _ = agent.host.RemoveVM(name.Rack, name.GetKey())
+	if err := agent.host.AddVM(now, name.Rack, arrival); err != nil {
+		return err
+	}
+	return agent.host.DeleteVM(now, name.Rack, name.GetKey())
 }
 
 // setDetachment runs on the loop, or before it. It keeps only what a restart needs.
@@ -197,10 +210,25 @@ func (agent *Agent) watchDevice(attached *attachment, device Device) {
 			*admitted = agent.handleFrame(now, sentAfter, attached, frame)
 		},
 		ForwardSegment: admitted.ForwardSegment,
-		HandleError:    func(err error) { agent.failVM(attached, err.Error()) },
+		HandleError:    func(err error) { agent.handleDeviceError(attached, device, err) },
 	}); err != nil {
 		agent.failVM(attached, err.Error())
 	}
+}
+
+// handleDeviceError runs on the loop. The loss of the source's device completes a migration within the rack.
+func (agent *Agent) handleDeviceError(attached *attachment, device Device, cause error) {
+	if attached.standby == nil {
+		agent.failVM(attached, cause.Error())
+		return
+	}
+	go func() {
+		defer agent.locks.lockVM(attached.origin.GetName())()
+		if agent.Local.verifyStandby(attached); attached.device == device {
+			// It fails only while the process stops.
+			_ = agent.loop.Do(func(fabric.Instant) { agent.failVM(attached, cause.Error()) })
+		}
+	}()
 }
 
 func (agent *Agent) unwatchDevice(attached *attachment) {

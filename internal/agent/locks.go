@@ -3,15 +3,13 @@ package agent
 import (
 	"context"
 	"sync"
-
-	"bilvane.example/evpn/api"
 )
 
-// vmLocks orders the operations on one VM, its device and its record. Those of different VMs run concurrently,
+// lockTable orders the operations on one VM, its device and its record. Those of different VMs run concurrently,
 // because the kernel can take long to open or close a device. The loop never takes a lock.
-type vmLocks struct {
+type lockTable[Name comparable] struct {
 	mutex  sync.Mutex
-	byName map[api.VMName]*vmLock
+	byName map[Name]*vmLock
 	// idle is set while lockAll waits for byName to become empty. Unlike a wait for a mutex, one for a channel lets
 	// the clock of testing/synctest advance.
 	idle chan struct{}
@@ -26,7 +24,7 @@ type vmLock struct {
 }
 
 // lockAll takes the lock of every VM. It must be called at most once.
-func (locks *vmLocks) lockAll() (unlock func()) {
+func (locks *lockTable[Name]) lockAll() (unlock func()) {
 	idle, reopened := make(chan struct{}), make(chan struct{})
 	locks.mutex.Lock()
 	locks.idle, locks.reopened = idle, reopened
@@ -37,21 +35,21 @@ func (locks *vmLocks) lockAll() (unlock func()) {
 }
 
 // signalIdle needs mutex.
-func (locks *vmLocks) signalIdle() {
+func (locks *lockTable[Name]) signalIdle() {
 	if locks.idle != nil && len(locks.byName) == 0 {
 		close(locks.idle)
 		locks.idle = nil
 	}
 }
 
-func (locks *vmLocks) lockVM(name api.VMName) (unlock func()) {
+func (locks *lockTable[Name]) lockVM(name Name) (unlock func()) {
 	// That context does not end.
 	unlock, _ = locks.lockVMContext(context.Background(), name)
 	return unlock
 }
 
 // lockVMContext fails if ctx ends while another caller holds the lock.
-func (locks *vmLocks) lockVMContext(ctx context.Context, name api.VMName) (unlock func(), err error) {
+func (locks *lockTable[Name]) lockVMContext(ctx context.Context, name Name) (unlock func(), err error) {
 	locks.mutex.Lock()
 	if reopened := locks.reopened; reopened != nil {
 		locks.mutex.Unlock()
@@ -59,7 +57,7 @@ func (locks *vmLocks) lockVMContext(ctx context.Context, name api.VMName) (unloc
 		locks.mutex.Lock()
 	}
 	if locks.byName == nil {
-		locks.byName = map[api.VMName]*vmLock{}
+		locks.byName = map[Name]*vmLock{}
 	}
 	lock := locks.byName[name]
 	if lock == nil {

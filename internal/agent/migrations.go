@@ -14,17 +14,6 @@ import (
 	"bilvane.example/evpn/internal/sys/tap"
 )
 
-// The source of a migration keeps the VM's settings from api.BeginMigration until the caller commits or aborts.
-// Only one process can have the VM's device open, so that decides in which rack the VM runs if the caller is gone.
-
-const (
-	// offerTimeout is how long a VM waits for its destination. It returns before its device would lose its carrier.
-	offerTimeout = tap.HandoverTimeout * 3 / 4
-	// maxRestoredOfferAge bounds the offers that expire after a restart. The device of an older one may be free
-	// because the destination has since deleted the VM.
-	maxRestoredOfferAge = 10 * time.Second
-)
-
 // PrepareDeparture returns once the port may stop, which a detach or the deletion of its device does without a pause.
 func (agent *Agent) PrepareDeparture(ctx context.Context, request api.DepartureRequest) (api.VM, error) {
 	vm, err := agent.startDeparture(request.VMName, request.TargetRack)
@@ -36,14 +25,22 @@ func (agent *Agent) PrepareDeparture(ctx context.Context, request api.DepartureR
 
 func (agent *Agent) startDeparture(name api.VMName, target fabric.RackID) (api.VM, error) {
 	defer agent.locks.lockVM(name)()
+	if snapshot, err := agent.inspectHostedVM(name); err != nil {
+		return api.VM{}, err
+	} else if snapshot.saved.Standby != nil {
+		return api.VM{}, wrapVMError(name, errOtherMigration)
+	}
 	if err := agent.saveInAdvance(name, func(_ fabric.Instant, snapshot *vmSnapshot) bool {
 		isChanged := snapshot.state.IsActive() && snapshot.saved.TargetRack != target
-		snapshot.saved.TargetRack = target
+		snapshot.saved.TargetRack, snapshot.saved.FormerDevice = target, nil
 		return isChanged
 	}); err != nil {
 		return api.VM{}, err
 	}
 	return agent.changeVM(name, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
+		if attached := agent.attachments[name]; attached != nil {
+			attached.origin.FormerDevice = nil
+		}
 		return agent.host.Migrator.PrepareDeparture(now, id, key, target)
 	})
 }
@@ -101,17 +98,20 @@ func (agent *Agent) BeginMigration(ctx context.Context, request api.DepartureReq
 	switch {
 	case err != nil:
 		return api.VM{}, err
-	case snapshot.detached != nil && snapshot.detached.Offer != nil:
+	case snapshot.detached.hasOffer():
 		offer := *snapshot.detached.Offer
 		if offer.Rack != request.TargetRack {
 			return offer, wrapVMError(name, api.Errorf(api.CodeWrongState, "its migration to rack %d has not ended: repeat that, or attach the VM here", offer.Rack))
 		}
-		return offer, agent.checkLocation(&snapshot.detached.Last)
+		return offer, cmp.Or(agent.checkLocation(&snapshot.detached.Last), agent.renewOffer(*snapshot.detached))
 	case snapshot.hostErr != nil:
 		return api.VM{}, snapshot.hostErr
 	case snapshot.attached == nil && !snapshot.isConfigured:
 		// It is a further MAC of a port.
 		return api.VM{}, wrapVMError(name, rack.ErrUnknownVM)
+	case snapshot.state == api.VMSuperseded && !hasDevice(&snapshot.saved.VM) && snapshot.findOffer(request.TargetRack) != nil:
+		// The destination has announced the VM since its return.
+		return *snapshot.findOffer(request.TargetRack), nil
 	case !snapshot.state.IsActive():
 		return api.VM{}, wrapVMError(name, api.Errorf(api.CodeWrongState, "its state is %s, expected a VM that runs in this rack", snapshot.state))
 	}
@@ -120,11 +120,21 @@ func (agent *Agent) BeginMigration(ctx context.Context, request api.DepartureReq
 	}
 	offer := snapshot.saved.getNextLocationEpoch()
 	offer.Rack = request.TargetRack
-	if err := agent.leaveRack(&snapshot, &offer, request.ShouldCloseDevice); err != nil {
+	open := openMigration{Offer: &offer, OfferedAt: time.Now()}
+	if err := agent.leaveRack(&snapshot, open, request.ShouldCloseDevice); err != nil {
 		return api.VM{}, err
 	}
-	agent.scheduleExpiry(name, &offer)
+	agent.ownMigration(name, open)
 	return offer, nil
+}
+
+// renewOffer needs the VM's lock. It gives the caller of a repeated api.BeginMigration the whole offerTimeout.
+func (agent *Agent) renewOffer(renewed detachment) error {
+	name := renewed.Last.GetName()
+	renewed.OfferedAt = time.Now()
+	agent.ownMigration(name, renewed.openMigration)
+	defer agent.markChanged(name)
+	return agent.loop.Do(func(fabric.Instant) { agent.setDetachment(renewed) })
 }
 
 // getNextLocationEpoch returns the attach request that continues the VM of saved in another rack, but for that rack's ID.
@@ -137,13 +147,9 @@ func (saved *savedVM) getNextLocationEpoch() api.VM {
 	return next
 }
 
-// leaveRack needs the VM's lock. It ends the source's part of any migration, and withdraws nothing. With an offer, the VM can return.
-func (agent *Agent) leaveRack(snapshot *vmSnapshot, offer *api.VM, shouldCloseDevice bool) error {
-	detached := &detachment{Last: snapshot.saved, Offer: offer}
-	if offer != nil {
-		detached.OfferedAt = time.Now()
-	}
-	device, err := agent.removeVM(snapshot, detached)
+// leaveRack needs the VM's lock. It ends the source's part of any migration, and withdraws nothing. While open lasts, the VM can return.
+func (agent *Agent) leaveRack(snapshot *vmSnapshot, open openMigration, shouldCloseDevice bool) error {
+	device, err := agent.removeVM(snapshot, &detachment{Last: snapshot.saved, openMigration: open})
 	switch {
 	case device == nil:
 	case shouldCloseDevice:
@@ -152,13 +158,6 @@ func (agent *Agent) leaveRack(snapshot *vmSnapshot, offer *api.VM, shouldCloseDe
 		device.HandOver()
 	}
 	return err
-}
-
-func (agent *Agent) scheduleExpiry(name api.VMName, offer *api.VM) {
-	// Without a device or a sequence number, nothing would show that the destination has the VM.
-	if hasDevice(offer) || offer.IsManaged {
-		time.AfterFunc(offerTimeout, func() { agent.expireOffer(name, offer) })
-	}
 }
 
 // checkLocation returns an error unless the names in saved still lead to the VM's device, as the next attach needs.
@@ -174,20 +173,6 @@ func (agent *Agent) checkLocation(saved *savedVM) error {
 	return err
 }
 
-// expireOffer hosts the VM again unless the destination has its device. It keeps its old number, so a destination
-// that has announced it wins.
-func (agent *Agent) expireOffer(name api.VMName, offer *api.VM) {
-	defer agent.locks.lockVM(name)()
-	snapshot, err := agent.inspectVM(name)
-	if err != nil || snapshot.detached == nil || snapshot.detached.Offer != offer {
-		return
-	}
-	if agent.resumeVM(&attachment{origin: snapshot.detached.Last, isRestored: true, abandonedOffer: offer}) == nil {
-		agent.logger.Warn("a migration was neither committed nor aborted; its VM has returned",
-			"rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "to_rack", offer.Rack)
-	}
-}
-
 // resumeVM needs the VM's lock. The VM has run here, so neither its MTU nor its admission is checked.
 func (agent *Agent) resumeVM(resumed *attachment) error {
 	if hasDevice(&resumed.origin.VM) {
@@ -198,19 +183,6 @@ func (agent *Agent) resumeVM(resumed *attachment) error {
 	return agent.addVM(resumed, nil)
 }
 
-// findOffer returns the offer of the VM's open migration to target, or nil.
-func (snapshot *vmSnapshot) findOffer(target fabric.RackID) (offer *api.VM) {
-	if snapshot.detached != nil {
-		offer = snapshot.detached.Offer
-	} else if snapshot.attached != nil {
-		offer = snapshot.attached.abandonedOffer
-	}
-	if offer == nil || offer.Rack != target {
-		return nil
-	}
-	return offer
-}
-
 // CommitMigration serves api.CommitMigration.
 func (agent *Agent) CommitMigration(_ context.Context, request api.DepartureRequest) (api.Empty, error) {
 	name := request.VMName
@@ -219,13 +191,9 @@ func (agent *Agent) CommitMigration(_ context.Context, request api.DepartureRequ
 	switch {
 	case err != nil || snapshot.findOffer(request.TargetRack) == nil:
 	case snapshot.attached != nil:
-		err = agent.leaveRack(&snapshot, nil, false)
+		err = agent.leaveRack(&snapshot, openMigration{}, false)
 	default:
-		committed := detachment{Last: snapshot.detached.Last}
-		err = agent.saveDetachment(&committed, snapshot.isConfigured, func(fabric.Instant) error {
-			agent.setDetachment(committed)
-			return nil
-		})
+		err = agent.forgetOffer(&snapshot)
 	}
 	return api.Empty{}, err
 }
@@ -250,6 +218,7 @@ func (agent *Agent) AbortMigration(_ context.Context, request api.DepartureReque
 		resumed.origin = snapshot.detached.Last
 	}
 	origin := &resumed.origin
+	origin.ReturnedFrom = openMigration{}
 	if origin.State, origin.IsMigration = api.VMPending, true; !request.IsRefused {
 		origin.Sequence = max(offer.Sequence, origin.Sequence)
 	}

@@ -17,6 +17,14 @@ type portNameKey struct {
 
 func getPortNameKey(vm *api.VM) portNameKey { return portNameKey{vm.Rack, vm.PortName} }
 
+// lockPortName does nothing without a name.
+func (agent *Agent) lockPortName(key portNameKey) (unlock func()) {
+	if key.name == "" {
+		return func() {}
+	}
+	return agent.nameLocks.lockVM(key)
+}
+
 // checkPortName runs on the loop. It fails if another VM of the rack has the port name of vm.
 func (agent *Agent) checkPortName(vm *api.VM) error {
 	if owner, isUsed := agent.portNames[getPortNameKey(vm)]; isUsed && owner != vm.GetName() {
@@ -25,7 +33,7 @@ func (agent *Agent) checkPortName(vm *api.VM) error {
 	return nil
 }
 
-// resolvePortName completes the VNI and the MAC of a request with a port name.
+// resolvePortName completes the VNI and the MAC of a request with a port name. A hosted VM precedes one that has left in an open migration.
 func (agent *Agent) resolvePortName(request *api.DetachRequest) (err error) {
 	if request.PortName == "" {
 		return nil
@@ -34,6 +42,11 @@ func (agent *Agent) resolvePortName(request *api.DetachRequest) (err error) {
 		owner, isUsed := agent.portNames[portNameKey{request.Rack, request.PortName}]
 		if isUsed && request.GetFilter().Matches(owner) {
 			return owner, nil
+		}
+		for name, detached := range agent.detachments {
+			if detached.hasOffer() && detached.Last.PortName == request.PortName && name.Rack == request.Rack && request.GetFilter().Matches(name) {
+				return name, nil
+			}
 		}
 		if _, err := agent.host.GetVM(request.Rack, fabric.Key{}); errors.Is(err, rack.ErrUnknownRack) {
 			return request.VMName, err

@@ -32,6 +32,10 @@ type savedVM struct {
 	IsConfigured bool `json:"configured,omitempty"`
 	// Standby is the destination of a prepared migration within the rack.
 	Standby *savedStandby `json:"standby,omitempty"`
+	// FormerDevice is the source of the last migration within the rack, until another migration is prepared.
+	FormerDevice *savedStandby `json:"former_device,omitempty"`
+	// ReturnedFrom is the open migration from which the VM has returned without an abort.
+	ReturnedFrom openMigration `json:"returned_from,omitzero"`
 	// HasExpiredDeparture is rack.VMStatus.HasExpiredDeparture.
 	HasExpiredDeparture bool `json:"departure_expired,omitempty"`
 	// HasSeenGuest is rack.VMStatus.HasSeenGuest.
@@ -49,9 +53,16 @@ type detachment struct {
 	IsDeleting bool `json:"deleting,omitempty"`
 	// SilentSince is when an unmanaged VM was deleted, until its switches no longer ask for that.
 	SilentSince time.Time `json:"silent_since,omitzero"`
-	// Offer is the response of api.BeginMigration, until that migration is committed or aborted.
-	Offer     *api.VM   `json:"offer,omitempty"`
-	OfferedAt time.Time `json:"offered_at,omitzero"`
+	openMigration
+}
+
+// newDeletion returns the detachment of a VM that is destroyed.
+func newDeletion(last *savedVM) *detachment {
+	deleted := &detachment{Last: *last, IsDeleting: last.State.IsActive() && last.IsManaged}
+	if last.State.IsActive() && !last.IsManaged {
+		deleted.SilentSince = time.Now()
+	}
+	return deleted
 }
 
 // getDeletion returns the VM whose withdrawal no switch has answered, or nil. detached may be nil.

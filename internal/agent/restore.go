@@ -85,7 +85,7 @@ func (agent restorer) restoreVM(record *decodedRecord) error {
 // restoreAttachment opens no device that it cannot prove to be the VM's own. It accepts any MTU, as the running
 // process did.
 func (agent restorer) restoreAttachment(saved savedVM) error {
-	if err := agent.restoreDeletion(saved.Deletion); err != nil {
+	if err := agent.announceDeletion(agent.getNow(), saved.Deletion); err != nil {
 		return err
 	}
 	restored, failure, next := &attachment{origin: saved, isRestored: true}, saved.Failure, saved.Standby
@@ -93,6 +93,7 @@ func (agent restorer) restoreAttachment(saved savedVM) error {
 	if hasDevice(&saved.VM) && failure == "" {
 		err := agent.reopenDevice(restored, agent.devices.Reopen)
 		if err != nil && next != nil {
+			go agent.devices.RemoveOrphan(getLocation(&saved.VM), saved.Identity)
 			next.replaceDevice(&restored.origin)
 			next, err = nil, agent.reopenDevice(restored, agent.devices.Reopen)
 		}
@@ -106,6 +107,7 @@ func (agent restorer) restoreAttachment(saved savedVM) error {
 		}
 		return err
 	}
+	agent.ownMigration(saved.GetName(), saved.ReturnedFrom)
 	switch {
 	case failure != "":
 		agent.failVM(restored, failure)
@@ -137,32 +139,15 @@ func (agent restorer) restoreDetachment(detached *detachment) error {
 	if _, err := agent.host.RemoveVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
 		return err
 	}
-	if err := agent.restoreDeletion(detached.getDeletion()); err != nil {
+	if err := agent.announceDeletion(agent.getNow(), detached.getDeletion()); err != nil {
 		return err
 	}
 	if !detached.SilentSince.IsZero() {
 		agent.host.RestoreIdleTime(agent.getNow(), name.Rack, name.GetKey(), time.Since(detached.SilentSince))
 	}
-	if detached.Offer != nil && time.Since(detached.OfferedAt) < maxRestoredOfferAge {
-		agent.scheduleExpiry(name, detached.Offer)
-	}
+	agent.ownMigration(name, detached.openMigration)
 	if agent.setDetachment(*detached); agent.detachments[name] == nil {
 		agent.markChanged(name)
 	}
 	return nil
-}
-
-// restoreDeletion announces the withdrawal of deleted again, unless that is nil.
-func (agent restorer) restoreDeletion(deleted *savedVM) error {
-	if deleted == nil {
-		return nil
-	}
-	name, arrival, now := deleted.GetName(), newArrival(&deleted.VM), agent.getNow()
-	arrival.IsRestored, arrival.Revision, arrival.LocationEpochTimes = true, deleted.Revision, deleted.LocationEpochTimes
-	// Only a configured VM is there.
-	_, _ = agent.host.RemoveVM(name.Rack, name.GetKey())
-	if err := agent.host.AddVM(now, name.Rack, arrival); err != nil {
-		return err
-	}
-	return agent.host.DeleteVM(now, name.Rack, name.GetKey())
 }

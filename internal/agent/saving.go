@@ -154,9 +154,11 @@ func (agent *Agent) saveInAdvance(name api.VMName, predict func(fabric.Instant, 
 	return agent.commitRecord(name, snapshot.getRecord())
 }
 
-// saveActivation needs the VM's lock. It saves the result of rack.Host.ActivateVM in advance.
+// saveActivation needs the VM's lock. It saves the result of ActivateVM in advance.
 func (agent *Agent) saveActivation(name api.VMName) error {
 	return agent.saveInAdvance(name, func(now fabric.Instant, snapshot *vmSnapshot) bool {
+		hadStandby := snapshot.saved.Standby != nil
+		defer func() { snapshot.saved.Standby = nil }()
 		switch saved := &snapshot.saved; {
 		case snapshot.state == api.VMInactive || snapshot.state == api.VMSuperseded:
 			agent.host.FixSequence(now, name.Rack, name.GetKey())
@@ -171,7 +173,7 @@ func (agent *Agent) saveActivation(name api.VMName) error {
 		case snapshot.state.IsActive() && saved.IsManaged && !hasDevice(&saved.VM):
 			saved.ConfirmedAt = agent.host.GetLocationEpochRevision(now, saved.Rack, saved.Sequence)
 		default:
-			return false
+			return hadStandby
 		}
 		return true
 	})

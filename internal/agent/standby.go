@@ -29,6 +29,7 @@ func (saved *savedStandby) getLocation() tap.Location {
 
 // replaceDevice makes vm the record of a VM that has moved to this device.
 func (saved *savedStandby) replaceDevice(vm *savedVM) {
+	vm.FormerDevice = &savedStandby{api.Device{TAP: vm.TAP, Interface: vm.Interface, Namespace: vm.Namespace}, vm.Identity}
 	vm.TAP, vm.Interface, vm.Namespace, vm.Identity, vm.Standby = saved.TAP, saved.Interface, saved.Namespace, saved.Identity, nil
 }
 
@@ -63,6 +64,7 @@ func (port *pausedPort) WriteFrame(frame []byte) error {
 
 var (
 	errPauseQueueFull = api.Errorf(api.CodeWrongState, "the queue of the paused VM is full")
+	errOtherMigration = api.Errorf(api.CodeConflict, "another migration is prepared: cancel that with activate")
 	errNoStandby      = api.Errorf(api.CodeWrongState, "no migration of the VM within this rack is prepared")
 )
 
@@ -92,7 +94,7 @@ func (migrator LocalMigrator) PrepareDevice(_ context.Context, request api.Devic
 	if err != nil {
 		return api.VM{}, err
 	}
-	snapshot.saved.Standby = &saved
+	snapshot.saved.Standby, snapshot.saved.FormerDevice = &saved, nil
 	if err := agent.saveAndApply(name, &snapshot.saved, func(fabric.Instant) error {
 		return migrator.watchStandby(snapshot.attached, &standby{savedStandby: saved, device: device})
 	}); err != nil {
@@ -107,7 +109,7 @@ func (migrator LocalMigrator) checkStandby(snapshot *vmSnapshot, location tap.Lo
 	case !snapshot.state.IsActive() || !hasDevice(&saved.VM):
 		return api.Errorf(api.CodeWrongState, "its state is %s, expected a VM that runs on a device in this rack", snapshot.state)
 	case saved.Standby != nil || saved.TargetRack != fabric.NoRack:
-		return api.Errorf(api.CodeConflict, "another migration is prepared: cancel that with activate")
+		return errOtherMigration
 	}
 	_, err := callOnLoop(migrator.agent.loop, func(fabric.Instant) (api.Empty, error) {
 		if owner := migrator.agent.findDeviceOwner(description.Identity); owner != nil {
@@ -130,7 +132,7 @@ func (migrator LocalMigrator) watchStandby(attached *attachment, added *standby)
 		HandleError: func(error) {},
 	})
 	if err == nil {
-		attached.standby = added
+		attached.standby, attached.origin.FormerDevice = added, nil
 	}
 	return err
 }
@@ -153,12 +155,12 @@ func (migrator LocalMigrator) holdFrame(attached *attachment, target *standby, s
 	}
 }
 
-// switchDevice needs the VM's lock, and a standby. It does not wait for the store, which has both devices until it is updated.
+// switchDevice needs the VM's lock, and a standby. A guest's arrival does not wait for the store, which has both devices until it is updated.
 func (migrator LocalMigrator) switchDevice(attached *attachment) error {
 	agent, name, target := migrator.agent, attached.origin.GetName(), attached.standby
-	if _, err := callOnLoop(agent.loop, func(now fabric.Instant) (api.Empty, error) {
+	if err := agent.applyChange(name, func(now fabric.Instant) error {
 		if attached.failure != "" {
-			return api.Empty{}, wrapVMError(name, errNoStandby)
+			return wrapVMError(name, errNoStandby)
 		}
 		agent.unwatchDevice(attached)
 		attached.standby = nil
@@ -169,15 +171,16 @@ func (migrator LocalMigrator) switchDevice(attached *attachment) error {
 			agent.host.HandlePortFrame(now, held.sentAfter, name.Rack, name.GetKey(), held.frame)
 		}
 		agent.markChanged(name)
-		return api.Empty{}, nil
+		return nil
 	}); err != nil {
 		return err
 	}
 	source := attached.device
 	attached.device = target.device
-	err := agent.saveChange(name)
+	// A failed save is repeated.
+	agent.logSaveError(name, agent.saveChange(name))
 	source.Release(false)
-	return err
+	return nil
 }
 
 // resumePort runs on the loop. It makes device the VM's port, and gives it the frames that have waited.
@@ -241,7 +244,24 @@ func (migrator LocalMigrator) CommitDevice(_ context.Context, name api.VMName) (
 		return snapshot.saved.VM, err
 	}
 	snapshot.saved.Standby.replaceDevice(&snapshot.saved)
+	if err := migrator.agent.commitRecord(name, &snapshot.saved); err != nil {
+		return api.VM{}, err
+	}
 	return snapshot.saved.VM, migrator.switchDevice(snapshot.attached)
+}
+
+// checkCancellation fails if the VM of snapshot has completed a migration within the rack, whose source may still have a guest.
+func (migrator LocalMigrator) checkCancellation(snapshot *vmSnapshot) error {
+	former := snapshot.saved.FormerDevice
+	if former == nil || !snapshot.state.IsActive() {
+		return nil
+	}
+	// A device that is gone has no identity.
+	if description, _ := migrator.agent.devices.Inspect(former.getLocation()); description.Identity != former.Identity {
+		return nil
+	}
+	return wrapVMError(snapshot.saved.GetName(), api.Errorf(api.CodeWrongState,
+		"it is active, and its migration from %v has completed: to return there, prepare a migration to that device and activate with --next-device", former.getLocation()))
 }
 
 // verifyStandby needs the VM's lock. The loss of either device ends a migration in favor of the other.
@@ -268,6 +288,7 @@ func (migrator LocalMigrator) restoreStandby(attached *attachment, saved *savedS
 		}
 	}
 	if err != nil {
+		go migrator.agent.devices.RemoveOrphan(saved.getLocation(), saved.Identity)
 		migrator.agent.markChanged(attached.origin.GetName())
 	}
 }

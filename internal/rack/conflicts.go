@@ -148,8 +148,11 @@ func (entry *vm) resolveRejection(ack *packet.Ack, winner *fabric.Address) resol
 	case isOtherLocationEpoch:
 		entry.recordConflict()
 	}
-	// An ack on a version without a revision does not have the winner's.
 	if ack.IsElsewhere && !ack.IsDeleted && winner.Sequence == entry.sequence && (isChallenge || entry.revision == 0) {
+		if entry.revision == 0 && entry.provenance == provenanceVerified && !entry.hasPort {
+			// An ack on a version without a revision does not have the winner's, which tells a duplicate from an aborted migration.
+			return resolutionRepeat
+		}
 		entry.recordDuplicate()
 	}
 	if entry.isConfigured && !ack.IsElsewhere {

@@ -57,6 +57,8 @@ type migrationTable struct {
 	forgottenAt map[fabric.Key]fabric.Instant
 	// candidates holds the answers to QueryCandidate.
 	candidates map[fabric.Key]admission
+	// locations holds the answers to QueryLocation, or nil for one that is awaited.
+	locations map[fabric.Key]*TableRecord
 	// timers is in the order of dueAt. It also holds migrations that have ended.
 	timers []*migration
 }

@@ -29,6 +29,8 @@ type vmOptions struct {
 	vm         api.VM
 	// shouldAskAll is that of operator.PortSearch.
 	shouldAskAll bool
+	// findsOpenMigration lets --name select a VM that has left in an open migration, unless a hosted one has that name.
+	findsOpenMigration bool
 	// nodes is nil without --inventory. client is that of the process of vm.Rack.
 	nodes  *operator.Fabric
 	client *client.Client
@@ -122,7 +124,7 @@ func (options *vmOptions) resolvePortName(command *cobra.Command) error {
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
 	defer cancel()
-	list, err := options.client.ListVMs(ctx, options.getFilter())
+	list, err := options.listNamedVMs(ctx)
 	switch {
 	case err != nil:
 		return err
@@ -133,6 +135,24 @@ func (options *vmOptions) resolvePortName(command *cobra.Command) error {
 	}
 	options.vm.Rack, options.vm.VNI, options.vm.MAC = list[0].Rack, list[0].VNI, list[0].MAC
 	return nil
+}
+
+func (options *vmOptions) listNamedVMs(ctx context.Context) (names []api.VMName, err error) {
+	// The VM may leave or return between two calls, so a hosted one is listed last too.
+	var departures []api.DepartureRequest
+	hosted, err := options.client.ListVMs(ctx, options.getFilter())
+	if err == nil && len(hosted) == 0 && options.findsOpenMigration {
+		if departures, err = api.ListOpenMigrations.Call(ctx, options.client, options.getFilter()); err == nil && len(departures) == 0 {
+			hosted, err = options.client.ListVMs(ctx, options.getFilter())
+		}
+	}
+	for _, vm := range hosted {
+		names = append(names, vm.GetName())
+	}
+	for _, departure := range departures {
+		names = append(names, departure.VMName)
+	}
+	return names, err
 }
 
 func (options *vmOptions) getFilter() api.VMFilter {
@@ -198,6 +218,7 @@ func newDetachCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.IsMigration, "migration", false, "the VM has moved to another rack, so do not withdraw its address")
 	command.Flags().BoolVar(&request.ShouldReturnToHost, "return-to-host", false, "leave the VM's --interface up, and let the host's own network stack get its frames")
 	command.Flags().BoolVar(&request.IsMissingOK, "missing-ok", false, "succeed if the rack does not host the VM")
+	options.findsOpenMigration = true
 	options.requireExistingVM(command)
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {

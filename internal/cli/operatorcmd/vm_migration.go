@@ -3,7 +3,6 @@ package operatorcmd
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -51,33 +50,9 @@ func newMigrateCommand() *cobra.Command {
 	command.Long = `Move a running VM and its device to another rack. If that refuses, the VM stays in its rack. An interrupted
 command can be repeated.`
 	command.Example = "  evpn vm migrate --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --to-rack 2"
-	// move omits the resolution of --name, which addFlags adds.
-	move := command.RunE
+	options.findsOpenMigration = true
 	destination.addFlags(command, &options)
-	run := command.RunE
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if departure := destination.findDeparture(command.Context(), &options); departure != nil {
-			options.vm.Rack, options.vm.VNI, options.vm.MAC = departure.Rack, departure.VNI, departure.MAC
-			return move(command, arguments)
-		}
-		return run(command, arguments)
-	}
 	return command
-}
-
-// findDeparture returns the only interrupted migration to destination of a VM with --name, or nil. Its source lists no such VM.
-func (destination *vmDestination) findDeparture(ctx context.Context, source *vmOptions) *api.DepartureRequest {
-	if source.vm.PortName == "" || source.client == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, vmCallTimeout)
-	defer cancel()
-	// After an error, vmOptions.resolvePortName reports its own.
-	list, _ := api.ListOpenMigrations.Call(ctx, source.client, source.getFilter())
-	if list = slices.DeleteFunc(list, func(departure api.DepartureRequest) bool { return departure.TargetRack != destination.rack }); len(list) != 1 {
-		return nil
-	}
-	return &list[0]
 }
 
 func newPrepareCommand() *cobra.Command {

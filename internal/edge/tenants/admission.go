@@ -38,8 +38,8 @@ func (s *Set) ReportFrameRefusal(l *links.Link, p *packet.Packet) {
 // with a sequence number has that of the table.
 func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, query *packet.Announcement) {
 	key, record := query.Key, fabric.Address{}
-	if query.IsVacancyQuery() {
-		s.answerVacancyQuery(now, l, key)
+	if query.IsVacancyQuery() || query.IsLocationQuery() {
+		s.answerTableQuery(now, l, query)
 		return
 	}
 	if s.links.AdmitSegment(now, l, key.VNI) {
@@ -61,15 +61,20 @@ func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, query *packet.Annou
 	s.links.QueueAck(l, ack)
 }
 
-// answerVacancyQuery answers only from a tombstone in a current table: a missing record may have been lost with every table.
-// It counts no refusal, because the rack asks for no address.
-func (s *Set) answerVacancyQuery(now fabric.Instant, l *links.Link, key fabric.Key) {
-	if !s.IsOnline || !l.IsPermitted(key.VNI) {
+// answerTableQuery answers only from a current table, and a vacancy only from a tombstone: a missing record may have been lost
+// with every table. It counts no refusal, because the rack asks for no address.
+func (s *Set) answerTableQuery(now fabric.Instant, l *links.Link, query *packet.Announcement) {
+	if !s.IsOnline || !l.IsPermitted(query.VNI) {
 		return
 	}
-	tenant := s.Join(now, key.VNI)
-	if record, isKnown := tenant.Get(key.MAC); s.LookUpAddress(now, tenant, key.MAC) && isKnown && record.IsWithdrawn() {
-		s.links.QueueAck(l, packet.NewVacancy(key))
+	tenant := s.Join(now, query.VNI)
+	switch record, isKnown := tenant.Get(query.MAC); {
+	case !s.LookUpAddress(now, tenant, query.MAC):
+	case query.IsLocationQuery():
+		record.Key = query.Key
+		s.links.QueueAck(l, packet.NewLocationAnswer(l.Rack, &record))
+	case isKnown && record.IsWithdrawn():
+		s.links.QueueAck(l, packet.NewVacancy(query.Key))
 	}
 }
 

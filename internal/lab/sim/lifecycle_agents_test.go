@@ -21,10 +21,9 @@ const modelCallDeadline = time.Second + 2*vmstore.Timeout
 
 // modelMachine is the computer of one rack process.
 type modelMachine struct {
-	id      topology.NodeID
-	disk    agenttest.Disk
-	fault   agenttest.DiskFault
-	devices agenttest.Devices
+	id    topology.NodeID
+	disk  agenttest.Disk
+	fault agenttest.DiskFault
 	// process is nil while it is stopped.
 	process *agenttest.Process
 	// repairedAt is the end of the last fault of disk.
@@ -47,7 +46,7 @@ func (m *lifecycleModel) startMachines() {
 
 func (m *lifecycleModel) startAgent(machine *modelMachine) {
 	process, err := agenttest.StartProcess(agent.Options{
-		Host: m.members[machine.id].workload.Host, GetNow: func() fabric.Instant { return m.now }, Devices: &machine.devices, Logger: slog.New(slog.DiscardHandler),
+		Host: m.members[machine.id].workload.Host, GetNow: func() fabric.Instant { return m.now }, Devices: &m.devices, Logger: slog.New(slog.DiscardHandler),
 	}, &machine.disk)
 	m.requireNoError(err)
 	machine.process = process

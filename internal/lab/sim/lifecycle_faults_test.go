@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -78,11 +77,9 @@ func (m *lifecycleModel) injectFault() {
 // injectMachineFault starts a fault of a rack process's disk, or a reboot of its machine, that lasts from 0.1 to 5 s.
 func (m *lifecycleModel) injectMachineFault() {
 	machine, duration := m.machines[m.random.IntN(len(m.machines))], m.drawDuration(100*time.Millisecond, 5*time.Second)
-	fault, name := agenttest.DiskFault(m.random.IntN(int(agenttest.DiskFaultCount))), "reboot"
-	var undo func()
-	switch {
+	switch fault := agenttest.DiskFault(m.random.IntN(int(agenttest.DiskFaultCount))); {
 	case fault == agenttest.Healthy && m.isRunning(machine):
-		undo = m.stopRackProcess(machine, true)
+		undo := m.stopRackProcess(machine, true)
 		// The number of draws depends on the order of a map, so they have a generator of their own.
 		machine.disk.LosePower(rand.New(rand.NewPCG(m.random.Uint64(), 0)))
 		for _, port := range m.listMachinePorts(machine) {
@@ -91,24 +88,27 @@ func (m *lifecycleModel) injectMachineFault() {
 			}
 			port.device.Delete()
 		}
+		m.recordEvent("reboot for %v at process %d", duration.Round(time.Millisecond), machine.id)
+		m.faults = append(m.faults, modelFault{m.now.Add(duration), undo})
 	case fault != agenttest.Healthy && machine.fault == agenttest.Healthy:
-		// A call is in doubt only if a stall begins between its two writes.
-		healthyWriteCount := m.random.IntN(4)
-		if fault == agenttest.Frozen || fault == agenttest.StalledSync {
-			healthyWriteCount = 0
-		}
-		machine.disk.SetFault(fault, healthyWriteCount)
-		machine.fault, name = fault, fmt.Sprint(fault, " disk")
-		undo = func() {
-			machine.disk.SetFault(agenttest.Healthy, 0)
-			machine.fault, machine.repairedAt = agenttest.Healthy, m.now
-			m.runAgentTasks()
-		}
-	default:
-		return
+		m.injectDiskFault(machine, fault, duration)
 	}
-	m.recordEvent("%s for %v at process %d", name, duration.Round(time.Millisecond), machine.id)
-	m.faults = append(m.faults, modelFault{m.now.Add(duration), undo})
+}
+
+func (m *lifecycleModel) injectDiskFault(machine *modelMachine, fault agenttest.DiskFault, duration time.Duration) {
+	// A call is in doubt only if a stall begins between its two writes.
+	healthyWriteCount := m.random.IntN(4)
+	if fault == agenttest.Frozen || fault == agenttest.StalledSync {
+		healthyWriteCount = 0
+	}
+	machine.disk.SetFault(fault, healthyWriteCount)
+	machine.fault = fault
+	m.recordEvent("%v disk for %v at process %d", fault, duration.Round(time.Millisecond), machine.id)
+	m.faults = append(m.faults, modelFault{m.now.Add(duration), func() {
+		machine.disk.SetFault(agenttest.Healthy, 0)
+		machine.fault, machine.repairedAt = agenttest.Healthy, m.now
+		m.runAgentTasks()
+	}})
 }
 
 // stopRackProcess returns the function that starts the process again.

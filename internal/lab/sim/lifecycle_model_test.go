@@ -96,6 +96,8 @@ type lifecycleModel struct {
 	// neighbors stay in their rack, and send to the VMs.
 	neighbors []*modelVM
 	machines  []*modelMachine
+	// devices is visible to every process, so that a migration can pass a device on.
+	devices agenttest.Devices
 	// observeEffect is that of the running callAgent, or nil.
 	observeEffect func()
 	faults        []modelFault
@@ -172,9 +174,9 @@ func (m *lifecycleModel) attachPort(vm *modelVM, id fabric.RackID, isInactive bo
 	if previous := vm.ports[id]; previous != nil && !m.detachPort(previous, true) {
 		return
 	}
-	machine, port := m.getMachine(id), &modelPort{vm: vm, rack: id}
+	port := &modelPort{vm: vm, rack: id}
 	request := api.VM{Rack: id, VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged, IsInactive: isInactive, TAP: fmt.Sprint(port.getName())}
-	if port.device = machine.devices.CreateDevice(request.TAP, port.receiveFrame); vm.IsManaged {
+	if port.device = m.devices.CreateDevice(request.TAP, port.receiveFrame); vm.IsManaged {
 		vm.sequence++
 		request.Sequence = vm.sequence
 	}
