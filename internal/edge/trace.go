@@ -13,8 +13,10 @@ import (
 	"bilvane.example/evpn/internal/edge/paths"
 )
 
-// traceNetwork records the frames that the forwarding code sends, instead of sending them. Echo
-// requests do leave, because the switch now awaits their replies.
+// A reader may trace, so three guards keep a trace from having any effect. The forwarding code gets only what makeTracedPacket
+// builds, stores it only in the scratch queues of Forwarder.RunTrace, and sends only through a traceNetwork.
+
+// traceNetwork records the frames that the forwarding code sends. Only probes of paths leave, because the switch now awaits their replies.
 type traceNetwork struct {
 	node.Network
 	paths *paths.Selector
@@ -26,8 +28,9 @@ func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payl
 	switch err := packet.Decode(payload, &p); {
 	case channel == node.VXLANChannel:
 		network.step.Tunneled = append(network.step.Tunneled, api.TracedCopy{To: fabric.RouterID(to.IP), Datagram: slices.Clone(payload), IsVXLAN: true})
-	case err != nil || !p.Kind.HasFrame():
+	case err == nil && (p.Kind == packet.KindEchoRequest || p.Kind == packet.KindLinkProbe || p.Kind == packet.KindPathRequest):
 		network.Network.Send(channel, to, payload)
+	case err != nil || !p.Kind.HasFrame():
 	case p.Kind == packet.KindLinkFrame:
 		network.step.Delivered = append(network.step.Delivered, p.Rack)
 		if p.Stamp != 0 {
@@ -46,17 +49,36 @@ func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payl
 	}
 }
 
+// makeTracedPacket returns the fields of datagram that select a path. Its frame must be a guest's UDP datagram, so no other protocol handles it.
+func makeTracedPacket(datagram []byte) (*packet.Packet, error) {
+	var p packet.Packet
+	switch err := packet.Decode(datagram, &p); {
+	case err != nil:
+		return nil, fmt.Errorf("datagram: %w", err)
+	case p.Kind != packet.KindLinkFrame && p.Kind != packet.KindUnicast && p.Kind != packet.KindBroadcast:
+		return nil, errors.New("datagram: expected a link frame, or a unicast or broadcast tunnel packet")
+	}
+	isRouted := p.Kind == packet.KindUnicast && vrf.DecodeTag(packet.GetSource(p.Frame)) != 0
+	if !packet.IsUDP(p.Frame) || !isRouted && !packet.HasValidSource(p.VNI, p.Frame) {
+		return nil, errors.New("datagram: expected a frame with a UDP datagram from a VM's MAC")
+	}
+	return &packet.Packet{
+		Kind: p.Kind, VNI: p.VNI, Rack: p.Rack, Racks: p.Racks, SourceRack: p.SourceRack, ExcludedRack: p.ExcludedRack, Sender: p.Sender, Ingress: p.Ingress,
+		Sequence: p.Sequence, IsRedirected: p.IsRedirected, IsForced: p.IsForced, Frame: p.Frame,
+	}, nil
+}
+
 // Trace runs the forwarding code on datagram, a link frame or a tunnel packet, and returns its
 // decisions. No frame is sent, no address is learned and no counter changes. Rate limits do not apply.
 func (s *Switch) Trace(now fabric.Instant, datagram []byte) (api.TraceStep, error) {
-	var p packet.Packet
-	if err := packet.Decode(datagram, &p); err != nil {
-		return api.TraceStep{}, fmt.Errorf("datagram: %w", err)
+	p, err := makeTracedPacket(datagram)
+	if err != nil {
+		return api.TraceStep{}, err
 	}
 	recorder := &traceNetwork{Network: s.device.Network, paths: &s.paths}
 	observer, counters, drops := s.device.Observer, s.device.Counters, s.device.Drops
 	s.device.Network, s.device.Observer, s.device.IsTracing = recorder, node.NopObserver{}, true
-	err := s.forwardTraced(now, &p)
+	isHeld := s.forwarder.RunTrace(func() { err = s.forwardTraced(now, p) })
 
 	s.device.IsTracing = false
 	step := recorder.step
@@ -68,24 +90,19 @@ func (s *Switch) Trace(now fabric.Instant, datagram []byte) (api.TraceStep, erro
 	if s.device.Counters.BroadcastsLost != counters.BroadcastsLost {
 		step.Drops = append(step.Drops, "no_forwarder")
 	}
-	step.IsHeld = s.forwarder.TakeTraceHeld()
+	step.IsHeld = isHeld
 	s.device.Network, s.device.Observer, s.device.Counters, s.device.Drops = recorder.Network, observer, counters, drops
 	return step, err
 }
 
 func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
-	switch p.Kind {
-	case packet.KindUnicast, packet.KindBroadcast:
+	if p.Kind != packet.KindLinkFrame {
 		var from fabric.Endpoint
 		if sender := s.paths.FindRemote(p.Sender); sender != nil {
 			from = sender.Endpoint
 		}
-		p.EchoToken = 0
 		s.receiveFromTunnel(now, from, p)
 		return nil
-	case packet.KindLinkFrame:
-	default:
-		return errors.New("datagram: expected a link frame, or a unicast or broadcast tunnel packet")
 	}
 	if rack := s.paths.FindRack(p.Rack); rack != nil && rack.IsThirdParty() {
 		s.forwarder.TraceFromThirdParty(now, rack, p)

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/vrf"
 )
 
 func TestEgressRateHoldsWithinRackAndSparesControlProtocols(t *testing.T) {
@@ -85,5 +86,55 @@ func TestInactivePortSendsNoQueuedFrameAfterItsDetach(t *testing.T) {
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
 	if f.RunFor(time.Second); f.host.counters.FramesSent != 0 {
 		t.Errorf("sent %d frames, expected none", f.host.counters.FramesSent)
+	}
+}
+
+func TestDetachEmptiesTheQueueAtOnce(t *testing.T) {
+	const frameCount = 20
+	vm := makeVM(1, true)
+	f, _ := newPortFixture(t, Arrival{VM: vm, Policy: api.Policy{EgressRate: 100_000}})
+	for range frameCount {
+		f.sendFromPort(vm, newDataFrame(vm.MAC))
+	}
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	if f.host.Advance(f.Now); len(f.host.bridge.shaper.waiting) > 0 || f.host.counters.FramesSent < frameCount {
+		t.Errorf("sent %d frames by the first Advance after the detach, expected %d", f.host.counters.FramesSent, frameCount)
+	}
+}
+
+func TestQueuedFrameKeepsItsNetwork(t *testing.T) {
+	vm := makeVM(1, true)
+	f, _ := newPortFixture(t, Arrival{VM: vm, Policy: api.Policy{EgressRate: 100_000}})
+	rack := f.host.racksByID[testRack]
+	rack.setSubnetState(vrf.SubnetState{VNI: getKey(vm).VNI, Version: 1, Network: 1, Subnet: &vrf.Subnet{}})
+	for range 20 {
+		f.sendFromPort(vm, newDataFrame(vm.MAC))
+	}
+	queuedCount := len(rack.ports.byKey[getKey(vm)].egress.frames)
+	rack.setSubnetState(vrf.SubnetState{VNI: getKey(vm).VNI, Version: 2, Network: 2, Subnet: &vrf.Subnet{}})
+	if f.RunFor(time.Second); queuedCount == 0 || f.host.counters.WrongNetwork != uint64(queuedCount) {
+		t.Errorf("dropped %d of %d frames of the former network", f.host.counters.WrongNetwork, queuedCount)
+	}
+}
+
+func TestLowRateBoundsTheQueueAndSparesControlProtocols(t *testing.T) {
+	const lowRate = 100_000
+	vm := makeVM(1, true)
+	f, _ := newPortFixture(t, Arrival{VM: vm, Policy: api.Policy{EgressRate: 1000 * lowRate}})
+	data := append(newDataFrame(vm.MAC), make([]byte, 1300)...)
+	for range 1000 {
+		f.sendFromPort(vm, data)
+	}
+	f.requireNoError(f.host.UpdatePort(f.Now, testRack, &Arrival{VM: vm, Policy: api.Policy{EgressRate: lowRate}}))
+	f.RunFor(time.Millisecond)
+	if byteCount := f.host.racksByID[testRack].ports.byKey[getKey(vm)].egress.byteCount; byteCount > minShaperBytes+len(data) {
+		t.Errorf("the queue has %d bytes, expected about %d", byteCount, minShaperBytes)
+	}
+	for step := range 100 {
+		sentCount := f.host.counters.FramesSent
+		if f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC)); f.host.counters.FramesSent != sentCount+1 {
+			t.Fatalf("RARP %d waits behind the data", step)
+		}
+		f.RunFor(13 * time.Millisecond)
 	}
 }

@@ -5,6 +5,8 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
 )
@@ -30,7 +32,9 @@ type holdQueue struct {
 	// unknownCounts has the packets that wait for the record of their destination, and unknownTotal their sum.
 	unknownCounts map[fabric.Key]int
 	unknownTotal  int
-	// isTraceHeld means that a traced packet would have been held.
+	// deletions has the length of packets at each deletion of an address, in a tenant segment with held packets.
+	deletions map[fabric.Key]int
+	// isTraceHeld means that another component would have held a traced packet.
 	isTraceHeld bool
 	// hasNewRecords means that the table of some tenant segment, or an awaited address, has arrived since triedAt.
 	hasNewRecords bool
@@ -99,9 +103,29 @@ func (holder *holdQueue) holdForAddress(now fabric.Instant, p *packet.Packet, ar
 
 // NoteAddress follows a change of the location of key. The next ReleaseHeld tries the packets that wait for it.
 func (f *Forwarder) NoteAddress(key fabric.Key) {
-	if f.held.unknownCounts[key] > 0 {
-		f.held.hasNewRecords = true
+	queue := &f.held
+	if queue.tenantCounts[key.VNI] == 0 || f.tenants.Find(key.VNI) == nil {
+		return
 	}
+	queue.hasNewRecords = queue.hasNewRecords || queue.unknownCounts[key] > 0
+	if record, _ := f.tenants.Find(key.VNI).Get(key.MAC); record.IsWithdrawn() && !record.IsTimeout() {
+		if queue.deletions == nil {
+			queue.deletions = map[fabric.Key]int{}
+		}
+		queue.deletions[key] = len(queue.packets)
+	}
+}
+
+// hasOutlivedOrigin reports whether the sender of the packet at index is deleted, or the network that has routed it has lost the tenant segment.
+// The destination may then be another tenant's.
+func (holder *holdQueue) hasOutlivedOrigin(index int) bool {
+	p := &holder.packets[index].packet
+	vni, source := p.VNI, packet.GetSource(p.Frame)
+	if network := vrf.DecodeTag(source); network != 0 {
+		subnet := holder.forwarder.Networks.FindSubnet(vni)
+		return subnet == nil || subnet.Network != network
+	}
+	return index < holder.deletions[fabric.Key{VNI: vni, MAC: source}]
 }
 
 // enqueueHeld is addHeld with a frame of its own. That of a packet which has been held before is not copied again.
@@ -119,9 +143,6 @@ func (holder *holdQueue) addHeld(now fabric.Instant, p *packet.Packet, rack fabr
 	switch {
 	case len(holder.packets)+holder.tenantCounts[p.VNI]+holder.rackCounts[key] >= holdCapacity || now.Sub(arrivedAt) >= paths.MaxHoldTime:
 		return nil
-	case holder.forwarder.IsTracing:
-		holder.isTraceHeld = true
-		return &packet.Packet{}
 	case holder.tenantCounts == nil:
 		holder.tenantCounts, holder.rackCounts = map[fabric.VNI]int{}, map[holdKey]int{}
 	}
@@ -141,10 +162,12 @@ func (f *Forwarder) ReleaseHeld(now fabric.Instant) {
 	if !f.paths.TakeNewPath() && !queue.hasNewRecords && now.Sub(queue.triedAt) < f.Config.BFDInterval {
 		return
 	}
-	packets := queue.packets
+	released := *queue
 	*queue = holdQueue{forwarder: f, triedAt: now}
-	for index := range packets {
-		switch p, heldAt := &packets[index].packet, packets[index].heldAt; {
+	for index := range released.packets {
+		switch p, heldAt := &released.packets[index].packet, released.packets[index].heldAt; {
+		case released.hasOutlivedOrigin(index):
+			f.dropUnicast(now, p, node.DropUnknownAddress)
 		case p.Rack == fabric.NoRack && p.Kind == packet.KindBroadcast:
 			f.floodAfterJoin(now, f.tenants.Join(now, p.VNI), p, heldAt)
 		case p.Rack == fabric.NoRack:
@@ -171,9 +194,12 @@ func (f *Forwarder) CountHeld() int { return len(f.held.packets) }
 // NoteTraceHeld records that another component would have held the traced packet.
 func (f *Forwarder) NoteTraceHeld() { f.held.isTraceHeld = true }
 
-// TakeTraceHeld reports whether a traced packet would have been held since the last call.
-func (f *Forwarder) TakeTraceHeld() bool {
-	isHeld := f.held.isTraceHeld
-	f.held.isTraceHeld = false
+// RunTrace calls forward with empty queues, discards whatever that has stored in them, and reports whether it has held a packet.
+func (f *Forwarder) RunTrace(forward func()) (isHeld bool) {
+	held, floods, copies := f.held, f.floods, f.migrations.copies
+	f.held, f.floods, f.migrations.copies = holdQueue{forwarder: f}, floodQueue{}, packet.CopyBuffer{}
+	forward()
+	isHeld = f.held.isTraceHeld || len(f.held.packets) > 0
+	f.held, f.floods, f.migrations.copies = held, floods, copies
 	return isHeld
 }

@@ -100,8 +100,6 @@ func (migrations *migrationTable) interceptMigratingFrame(now fabric.Instant, p 
 	for _, entry := range migrations.byKey[fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}] {
 		switch isSource := entry.rack != entry.target; {
 		case entry.target == p.Rack || isSource && entry.rack != p.Rack:
-		case p.Rack != p.SourceRack && f.IsTracing:
-			return false
 		case p.Rack != p.SourceRack:
 			p.CopyID = packet.CopyID{Switch: f.Config.RouterID, Number: migrations.copies.RetainCopy(now, p)}
 			return false

@@ -98,7 +98,9 @@ func (r *Router) sendError(now fabric.Instant, q *request, message packet.ICMPEr
 		return
 	}
 	if r.output = packet.AppendICMPError(r.output[:0], q.frame, message, source); len(r.output) > 0 {
-		r.errorBuckets[q.network] = remaining
+		if !r.IsTracing {
+			r.errorBuckets[q.network] = remaining
+		}
 		r.returnOutput(q)
 	}
 }
