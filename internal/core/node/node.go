@@ -170,7 +170,7 @@ type StoreBatch struct {
 	Bindings        []fabric.Binding
 	DeletedBindings []fabric.BindingKey
 	Networks        []*vrf.Record
-	// Votes, unless it is nil, replaces the encoded voting.State, once the records are durable. A backup omits it.
+	// Votes, unless it is nil, replaces the encoded voting.State. A restored backup has none.
 	Votes    []byte
 	Metadata StoreMetadata
 	// LiveCount is the number of live addresses in the whole table. It decides only when the store compacts.

@@ -29,6 +29,8 @@ const (
 	originPrefix = 'o'
 	// networkPrefix: a vrf.Key -> its whole vrf.Record.
 	networkPrefix = 'r'
+	// votesPrefix is the whole key of the last node.StoreBatch.Votes.
+	votesPrefix = 'v'
 
 	revisionFlag = 2
 

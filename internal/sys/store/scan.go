@@ -59,7 +59,7 @@ func (db *database) readMetadata() error {
 			metadataCount++
 		case len(key) == 1 && key[0] == originPrefix:
 			hasOrigin = true
-		case key[0] == networkPrefix:
+		case key[0] == networkPrefix, len(key) == 1 && key[0] == votesPrefix:
 		default:
 			err = fmt.Errorf("unknown key %x", key)
 		}

@@ -1,32 +1,15 @@
 package store
 
-import (
-	"errors"
-	"io/fs"
-	"path/filepath"
-)
+import "bytes"
 
-// votesFileName is a sidecar file with the last node.StoreBatch.Votes. A snapshot omits it, so a restored reflector has not voted.
-const votesFileName = "VOTES"
-
-// writeVotes must follow the fsync of the batch's records. An error is left in db.disk.
-func (db *database) writeVotes(votes []byte) {
-	if votes == nil || db.disk.getError() != nil {
-		return
-	}
-	if err := replaceFile(db.disk, filepath.Join(db.path, votesFileName), appendChecksum(votes[:len(votes):len(votes)])); err != nil {
-		db.disk.recordError(err)
-	}
-}
-
-// readVotes returns nil for a file that is missing or damaged. The reflector then gets the votes from the others.
-func (db *database) readVotes() ([]byte, error) {
-	data, err := readFile(db.disk.FS, filepath.Join(db.path, votesFileName))
-	if votes, isValid := verifyChecksum(data); isValid && err == nil {
-		return votes, nil
-	}
-	if errors.Is(err, fs.ErrNotExist) {
+// readVotes returns nil for a restored backup, whose votes are outdated, and may be another reflector's.
+func (db *database) readVotes() (votes []byte, err error) {
+	if db.metadata.IsBackup {
 		return nil, nil
 	}
-	return nil, err
+	_, err = db.visitKeys([]byte{votesPrefix}, []byte{votesPrefix + 1}, func(_, value []byte) error {
+		votes = bytes.Clone(value)
+		return nil
+	})
+	return votes, err
 }

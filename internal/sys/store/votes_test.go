@@ -1,8 +1,6 @@
 package store
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,16 +23,13 @@ func TestVotesOutlastPowerLoss(t *testing.T) {
 	}
 }
 
-func TestSnapshotAndDamagedFileHaveNoVotes(t *testing.T) {
-	directory, snapshot := t.TempDir(), filepath.Join(t.TempDir(), "snapshot")
+func TestRestoredBackupHasNoVotes(t *testing.T) {
+	directory := t.TempDir()
 	store, _ := openStore(t, directory, Options{})
 	requireNoError(t, store.commitAndWait(&node.StoreBatch{Votes: []byte("votes"), Metadata: node.StoreMetadata{SavedAt: 7}}))
-	requireNoError(t, store.Snapshot(snapshot))
+	requireNoError(t, store.MarkBackup(7))
 	requireNoError(t, store.Close())
-	requireNoError(t, os.WriteFile(filepath.Join(getDatabasePath(directory), votesFileName), []byte("votes and no checksum"), 0o600))
-	for _, path := range []string{snapshot, directory} {
-		if contents := readContents(t, path, vfs.Default); contents.Votes != nil || contents.Metadata.SavedAt != 7 {
-			t.Errorf("%s has the votes %q and %+v, expected none and the commit", path, contents.Votes, contents.Metadata)
-		}
+	if contents := readContents(t, directory, vfs.Default); contents.Votes != nil || contents.Metadata.SavedAt != 7 {
+		t.Errorf("the store has the votes %q and %+v, expected none and the commit", contents.Votes, contents.Metadata)
 	}
 }

@@ -37,6 +37,9 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 	for _, record := range batch.Networks {
 		_ = writes.Set(record.Key.AppendTo([]byte{networkPrefix}), record.AppendTo(nil), nil)
 	}
+	if batch.Votes != nil {
+		_ = writes.Set([]byte{votesPrefix}, batch.Votes, nil)
+	}
 	if db.commitNumber == 0 {
 		_ = writes.Set([]byte{originPrefix}, nil, nil)
 	}
@@ -50,7 +53,6 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 	if err != nil {
 		db.disk.recordError(err)
 	}
-	db.writeVotes(batch.Votes)
 	if err := db.checkFiles(); err != nil {
 		return err
 	}
