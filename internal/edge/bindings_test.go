@@ -175,31 +175,35 @@ func TestIsolatedSwitchNeitherAdvertisesNorExpiresBindings(t *testing.T) {
 	}
 }
 
-func TestDuplicateIPIsReclaimedOnce(t *testing.T) {
-	f := newConvergedFixture(t)
-	f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 1))
-	// The rival's switch supersedes each binding at once.
-	f.reflector.OnMessage = func(message wire.Message) {
-		if update, isUpdate := message.(*wire.Bindings); isUpdate {
-			f.reflector.Send(update)
-			f.reflector.Send(newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, update.Records[0].Sequence+1))
+func TestFormerOwnerOfEqualRankReclaimsOnlyFromSilentOwner(t *testing.T) {
+	for isSilent, expectedCount := range map[bool]int{false: 0, true: 1} {
+		f, rival := newConvergedFixture(t), newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 2)
+		f.echoBindings()
+		f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 1), rival)
+		f.runGuest(3*time.Second, true, true)
+		f.takeFrames(remoteSwitch.Address)
+		if f.runGuest(time.Second, true, true); !f.hasVerificationRequest() {
+			t.Error("the new owner was not verified in the fourth second")
 		}
-	}
-	f.reflector.Send(newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 2))
-	if f.runGuest(2*learning.ClaimLifetime, true, true); len(f.reflector.Bindings) != 1 || f.edge.neighborCache.CountBindingTasks() != 0 {
-		t.Errorf("advertised %+v with %d tasks left, expected one reclaim", f.reflector.Bindings, f.edge.neighborCache.CountBindingTasks())
+		if isSilent {
+			rival.Records[0].WithdrawnAt = 1
+			f.send(rival)
+		}
+		if f.runGuest(2*learning.ClaimLifetime, true, true); len(f.reflector.Bindings) != expectedCount || !isSilent && f.edge.neighborCache.CountBindingTasks() != 0 {
+			t.Errorf("isSilent=%t: advertised %+v with %d tasks left, expected %d reclaims", isSilent, f.reflector.Bindings, f.edge.neighborCache.CountBindingTasks(), expectedCount)
+		}
 	}
 }
 
-func TestIPv4OnlyVMsBuildNoIndex(t *testing.T) {
+func TestIPv4OnlyVMsGetNoBinding(t *testing.T) {
 	f := newConvergedFixture(t)
-	for _, mac := range []fabric.MAC{localMAC, otherMAC} {
-		if destinations := f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, packet.AppendGratuitousARP(nil, mac, localAddress.IP))); slices.Contains(destinations, remoteSwitch.Address) {
+	for mac, ip := range map[fabric.MAC]fabric.IPv4{localMAC: localAddress.IP, otherMAC: serviceIPv4} {
+		if destinations := f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, packet.AppendGratuitousARP(nil, mac, ip))); slices.Contains(destinations, remoteSwitch.Address) {
 			t.Errorf("the announcement of %v was flooded", mac)
 		}
 	}
-	if tenant := f.edge.tenants.Find(testVNI); tenant.HasOwnerIndex() || tenant.Bindings != nil || f.edge.neighborCache.CountBindingTasks() != 0 {
-		t.Error("announcements allocated an index or a binding")
+	if f.edge.tenants.Find(testVNI).Bindings != nil || f.edge.neighborCache.CountBindingTasks() != 0 {
+		t.Error("announcements allocated a binding")
 	}
 }
 
@@ -293,21 +297,5 @@ func TestReclaimOfSiblingCountsForTheRack(t *testing.T) {
 	f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 3), newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 4))
 	if f.runGuest(time.Second, true, true); len(f.reflector.Bindings) != 0 {
 		t.Errorf("advertised %+v, expected no second reclaim", f.reflector.Bindings)
-	}
-}
-
-func TestReclaimedIPIsWithdrawnAfterItsRemoval(t *testing.T) {
-	f := newConvergedFixture(t)
-	f.reflector.OnMessage = func(message wire.Message) {
-		if update, isUpdate := message.(*wire.Bindings); isUpdate {
-			f.reflector.Send(update)
-		}
-	}
-	f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 1), newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 2))
-	if f.runGuest(2*time.Second, true, true); len(f.reflector.Bindings) != 1 {
-		t.Fatalf("advertised %+v, expected one reclaim", f.reflector.Bindings)
-	}
-	if f.runGuest(time.Second, true, false); !f.reflector.Bindings[len(f.reflector.Bindings)-1].IsWithdrawn() {
-		t.Errorf("advertised %+v, expected a tombstone 1 s after the guest's last answer", f.reflector.Bindings)
 	}
 }

@@ -55,11 +55,15 @@ type fixture struct {
 }
 
 // newUnconnectedFixture returns a switch that has dialed its reflector.
-func newUnconnectedFixture() *fixture {
+func newUnconnectedFixture() *fixture { return newConfiguredFixture(func(*config.Switch) {}) }
+
+// newConfiguredFixture is newUnconnectedFixture with the settings that configure leaves.
+func newConfiguredFixture(configure func(*config.Switch)) *fixture {
 	settings := config.Switch{
 		Process: config.Process{Listen: self.Address}, Router: config.Router{RouterID: self.RouterID, ASN: peeringtest.ASN},
 		Reflectors: []config.Peer{reflectorPeer}, Links: []config.Link{{Rack: localRack, Address: rackHost.Address}},
 	}
+	configure(&settings)
 	settings.ApplyDefaults()
 	harness, environment := peeringtest.NewHarness()
 	f := &fixture{Harness: harness, edge: New(settings, environment), rackBFD: bfd.NewSession(bfd.MakeRackDiscriminator(localRack, 0), settings.BFDInterval)}

@@ -29,8 +29,10 @@ func (s *Switch) handleFrame(now fabric.Instant, l *links.Link, p *packet.Packet
 		s.forwardWithoutLearning(now, l, p)
 		return
 	}
-	if learning.IsSearchMAC(destination) {
-		s.learner.ReceiveSearchReply(now, l, source, p)
+	if packet.IsSearchMAC(destination) {
+		if s.learner.ReceiveSearchReply(now, l, source, p) {
+			s.router.ReturnSearchAnswer(now, p)
+		}
 		return
 	}
 	if packet.IsProbeReply(p.Frame) {

@@ -120,7 +120,7 @@ func TestFullRackRefusesOnlyNewAddresses(t *testing.T) {
 	fixture := newLimitFixture(t, config.SwitchLimits{AddressesPerRack: 2})
 	tenant := fixture.tenants.Join(fixture.now, 10)
 	for index := 1; index <= 2; index++ {
-		fixture.mergeRecord(fixture.now, tenant, &fabric.Address{Key: makeKey(10, index), Sequence: 1, Rack: 1, IP: 1})
+		fixture.mergeRecord(fixture.now, tenant, &fabric.Address{Key: makeKey(10, index), Sequence: 1, Rack: 1, IP: fabric.IPv4(3 - index)})
 	}
 	fixture.announceVMs(10, 1, 4)
 	fixture.expectState(1, node.DropAddressLimit, 2)

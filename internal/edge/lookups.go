@@ -28,6 +28,8 @@ func getLookupPolicy(settings *config.Switch) wire.LookupPolicy {
 type partialHost struct{ *Switch }
 
 func (host partialHost) InstallPartialTable(now fabric.Instant, imported *replica.Import, droppedCount int) {
+	// A routed flow needs the lookup of its destination from here on.
+	host.router.ClearFlows()
 	host.tenants.RecordDropped(droppedCount)
 	host.tenants.StartPartial(now, host.tenants.Find(imported.VNI()))
 	host.ResumeLookups(now, imported)

@@ -121,12 +121,9 @@ func TestRequestsForSilentOwnerShareItsProbes(t *testing.T) {
 func TestClaimDoesNotPreventVerification(t *testing.T) {
 	ip := serviceIPv4.ToIP()
 	for name, startClaim := range map[string]func(*fixture){
-		"finished reclaim": func(f *fixture) {
+		"unanswered reclaim": func(f *fixture) {
 			f.send(newBindingUpdate(ip, remoteMAC, remoteRack, 2))
-			f.answerProbes(time.Second, func(frame []byte) []byte {
-				probe, _ := packet.DecodeARP(frame)
-				return packet.AppendARPReply(nil, &probe, localMAC)
-			})
+			f.send(newBindingUpdate(ip, localMAC, localRack, 3))
 		},
 		"unanswered announcement": func(f *fixture) { f.receiveFrame(packet.AppendGratuitousARP(nil, localMAC, serviceIPv4)) },
 	} {
@@ -235,13 +232,6 @@ func TestDuplicateIPsAreLoggedOncePerInterval(t *testing.T) {
 	f := newConvergedFixture(t)
 	var log bytes.Buffer
 	f.edge.device.Logger = slog.New(slog.NewTextHandler(&log, nil))
-	// The rival's switch supersedes each binding at once.
-	f.reflector.OnMessage = func(message wire.Message) {
-		if update, isUpdate := message.(*wire.Bindings); isUpdate {
-			f.reflector.Send(update)
-			f.reflector.Send(newBindingUpdate(update.Records[0].IP, remoteMAC, remoteRack, update.Records[0].Sequence+1))
-		}
-	}
 	for _, text := range []string{"10.0.0.1", "10.0.0.2", "10.0.0.3"} {
 		ip := fabric.IP(netip.MustParseAddr(text).As16())
 		f.send(newBindingUpdate(ip, localMAC, localRack, 1), newBindingUpdate(ip, remoteMAC, remoteRack, 2))
@@ -250,7 +240,7 @@ func TestDuplicateIPsAreLoggedOncePerInterval(t *testing.T) {
 		probe, _ := packet.DecodeARP(frame)
 		return packet.AppendARPReply(nil, &probe, localMAC)
 	})
-	if count := strings.Count(log.String(), "duplicate IP address"); count != 1 || len(f.reflector.Bindings) != 3 {
-		t.Errorf("logged %d duplicates after %d reclaims, expected 1 after 3", count, len(f.reflector.Bindings))
+	if count := strings.Count(log.String(), "duplicate IP address"); count != 1 || len(f.reflector.Bindings) != 0 {
+		t.Errorf("logged %d duplicates after %d reclaims, expected 1 after 0", count, len(f.reflector.Bindings))
 	}
 }

@@ -144,7 +144,7 @@ func TestRequestIsFloodedOnceIfItsOwnerIsSilent(t *testing.T) {
 	}
 }
 
-func TestRepliesOfDuplicateDoNotRenewItsReclaim(t *testing.T) {
+func TestRepliesOfDuplicateDoNotReclaim(t *testing.T) {
 	f, reply := newConvergedFixture(t), packet.AppendARPReply(nil, &packet.ARP{SenderMAC: remoteMAC, TargetIP: serviceIPv4}, localMAC)
 	f.send(newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 1))
 	f.echoBindings()
@@ -153,8 +153,8 @@ func TestRepliesOfDuplicateDoNotRenewItsReclaim(t *testing.T) {
 		f.receiveGuestFrame(packet.Packet{Frame: reply})
 		f.runServiceGuest(settleTime, false)
 	}
-	if len(f.reflector.Bindings) != 1 {
-		t.Errorf("advertised %+v, expected one reclaim", f.reflector.Bindings)
+	if len(f.reflector.Bindings) != 0 {
+		t.Errorf("advertised %+v, expected no reclaim", f.reflector.Bindings)
 	}
 }
 

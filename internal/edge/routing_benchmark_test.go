@@ -36,10 +36,6 @@ func addBenchmarkNetworks(b *testing.B, s *Switch) {
 		key := fabric.Key{VNI: fabric.VNI(1 + index%benchmarkSegments), MAC: fabric.MAC(0x020000000000 + index)}
 		s.tenants.Find(key.VNI).Merge(&fabric.Address{Key: key, Sequence: 2, Rack: fabric.RackID(2 + index%2999), IP: getBenchmarkIP(key.VNI, 3+index/benchmarkSegments)})
 	}
-	// The first lookup of an IP builds the index of its tenant segment.
-	for tenant := range s.tenants.All() {
-		tenant.FindOwner(1)
-	}
 }
 
 // routeBenchmarkFrame turns a bridged frame for the VM index into one from the neighboring subnet.

@@ -185,7 +185,9 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	case packet.KindRouteRelay:
 		s.learner.Siblings.ReceiveRelayedRoutes(now, sender, p)
 	case packet.KindProbeRelay:
-		if l := s.links.Find(p.Rack); l != nil && s.paths.FindRack(l.Rack).HasMember(sender) && s.links.AdmitSegment(now, l, p.VNI) {
+		if packet.IsSearchMAC(packet.GetDestination(p.Frame)) {
+			s.router.ReceiveSearchAnswer(now, p)
+		} else if l := s.links.Find(p.Rack); l != nil && s.paths.FindRack(l.Rack).HasMember(sender) && s.links.AdmitSegment(now, l, p.VNI) {
 			s.receiveRelayedFrame(now, l, p)
 		}
 	default:

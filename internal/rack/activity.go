@@ -64,7 +64,7 @@ func (lifecycle *lifecycle) renewClaim(now fabric.Instant, rack *rack, index slo
 	lifecycle.host.observeChange(rack.id, rack.vms.entries[index].key)
 }
 
-// FailVM stops announcing a VM whose device is gone, so its address ages out unless another rack takes it.
+// FailVM stops announcing a VM whose device is gone, so its address ages out unless another rack takes it. Its prefixes end at once.
 func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 	rack, index, err := host.findVM(id, key)
 	if err != nil {
@@ -78,7 +78,8 @@ func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 		port.device = nil
 	}
 	// The device of a VM that has migrated away goes with its hypervisor process.
-	if entry := &rack.vms.entries[index]; entry.activity == activityActive {
+	entry := &rack.vms.entries[index]
+	if rack.routing.prefixes.removeVM(key, rack.migrations.findDeparture(key) != nil); entry.activity == activityActive {
 		rack.deactivate(entry, activityFailed)
 	} else {
 		rack.deactivate(entry, activityFailedInactive)

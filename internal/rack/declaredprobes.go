@@ -33,6 +33,13 @@ func (probes *declaredProbes) isUnanswered(ip fabric.IP) bool {
 	return probes.claimedAt[ip] == fabric.Never
 }
 
+func (probes *declaredProbes) markUnanswered(ip fabric.IP) {
+	if probes.claimedAt == nil {
+		probes.claimedAt = map[fabric.IP]fabric.Instant{}
+	}
+	probes.claimedAt[ip] = fabric.Never
+}
+
 // declarationScan visits the ports of one rack in turn.
 type declarationScan struct {
 	// queue has each port by ascending declaredProbes.scanAt, and a removed one until its turn.
@@ -57,7 +64,7 @@ func (prober *prober) advanceDeclarationScan(now fabric.Instant, rack *rack) {
 }
 
 // probeDeclaredIPs probes each declared IP of port without a recent answer, and returns their number.
-// The route has claimed owner.ip, so that is probed only from a rival's announcement until its answer.
+// The route has claimed owner.ip, so that is probed only from a rival's announcement, or a missed probe of a switch, until its answer.
 func (prober *prober) probeDeclaredIPs(now fabric.Instant, port *attachedPort, owner *vm) (ipCount int) {
 	probes, routeIP := &port.declared, owner.ip.ToIP()
 	probes.round++
@@ -96,10 +103,7 @@ func (prober *prober) probeDeclaredIP(port *attachedPort, ip fabric.IP) {
 			prober.host.bridge.writeToPort(port, prober.host.frame)
 		}
 	}
-	if probes.claimedAt == nil {
-		probes.claimedAt = map[fabric.IP]fabric.Instant{}
-	}
-	probes.claimedAt[ip] = fabric.Never
+	probes.markUnanswered(ip)
 }
 
 // recordDeclaredAnswer looks for the answer to probeDeclaredIP in frame, which source has sent on port. The answer

@@ -76,3 +76,19 @@ func TestPeriodicProbesOfOneRackArePaced(t *testing.T) {
 		t.Errorf("the guests got %d probes, expected at most %d", probeCount, limit)
 	}
 }
+
+func TestRouteIPIsPolledAfterMissedProbesOfSwitch(t *testing.T) {
+	vm := makeVM(1, true)
+	f, port := newPortFixture(t, Arrival{VM: vm})
+	if f.RunFor(5 * time.Second); len(port.takeSelfProbes(vm.IP)) != 0 {
+		t.Fatal("the guest was probed at an uncontested IP")
+	}
+	for range 2 {
+		f.deliverFrame(0, testVNI, packet.AppendIPProbe(nil, packet.Probe{Tag: 1}, vm.MAC, vm.IP.ToIP()))
+		f.RunFor(missedProbeTime)
+	}
+	port.frames = nil
+	if f.RunFor(time.Minute); len(port.takeSelfProbes(vm.IP)) < 50 {
+		t.Error("the silent guest was not probed each second")
+	}
+}

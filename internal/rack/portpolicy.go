@@ -79,7 +79,9 @@ func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arr
 	if err != nil {
 		return err
 	}
-	rack.routing.prefixes.setPrefixes(key, settings.Policy.Prefixes)
+	if !rack.vms.entries[index].activity.isFailed() {
+		rack.routing.prefixes.setPrefixes(key, settings.Policy.Prefixes)
+	}
 	if !rack.vms.entries[index].hasPort {
 		return nil
 	}

@@ -151,7 +151,7 @@ func (bridge *bridge) forwardPortFrame(now fabric.Instant, rack *rack, port *att
 		return
 	}
 	if isForLink {
-		host.bridge.sendLinkFrame(now, rack, source, frame, originPort)
+		host.bridge.sendLinkFrame(now, rack, rack.selectRoutedSource(port, source, frame), frame, originPort)
 	}
 	if target != nil || destination.IsMulticast() {
 		host.bridge.deliverLocally(now, now, rack, key.VNI, port, target, frame)

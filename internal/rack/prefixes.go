@@ -7,13 +7,14 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
 // ErrPrefixCount is an error of AddVM and UpdatePort.
 var ErrPrefixCount = fmt.Errorf("the rack has no room for the prefixes: it has %d slots, each for %d prefixes of one VM", vrf.MaxRackSlots, vrf.MaxPrefixesPerSlot)
 
-// prefixTable holds the declarations of one rack, from the attach of each VM, even as inactive, until it has left.
+// prefixTable holds the declarations of one rack, from the attach of each VM, even as inactive, until it has left or failed.
 type prefixTable struct {
 	// slots has nil for each of freeSlots.
 	slots     []*vrf.Declaration
@@ -22,8 +23,9 @@ type prefixTable struct {
 	digests   vrf.SlotDigests
 	// changed holds the slots that the switches have not been sent.
 	changed []int
-	// departed holds the VMs that have left in a prepared migration. Until that ends, a switch may still route to them here.
-	departed []fabric.Key
+	// departed holds the VMs that have migrated away, and when their slots are released, or zero until releaseDeparted has seen them.
+	// A switch uses this rack's declaration until it has the move and the new rack's.
+	departed map[fabric.Key]fabric.Instant
 	// unsaved holds the VMs whose slots have changed since the last Advance.
 	unsaved []fabric.Key
 	// reserved marks the slots of an earlier process, until the first Advance.
@@ -48,7 +50,7 @@ func (table *prefixTable) setPrefixes(key fabric.Key, prefixes []netip.Prefix) {
 	if len(slots)+count == 0 {
 		return
 	}
-	table.departed = slices.DeleteFunc(table.departed, func(other fabric.Key) bool { return other == key })
+	delete(table.departed, key)
 	if len(slots) != count {
 		table.unsaved = append(table.unsaved, key)
 	}
@@ -154,18 +156,23 @@ func (table *prefixTable) setSlot(slot int, declaration *vrf.Declaration) {
 	table.slots[slot], table.changed = declaration, append(table.changed, slot)
 }
 
-// removeVM follows the end of the hosting of key.
-func (table *prefixTable) removeVM(key fabric.Key, migrations *migrationTable) {
-	if table.byVM[key] != nil && migrations.findDeparture(key) != nil {
-		table.departed = append(table.departed, key)
-	} else {
+// removeVM follows the end of the hosting of key, or the failure of its device. hasMigrated means that its guest may run in another rack.
+func (table *prefixTable) removeVM(key fabric.Key, hasMigrated bool) {
+	if table.byVM[key] == nil || !hasMigrated {
 		table.setPrefixes(key, nil)
+		return
 	}
+	if table.departed == nil {
+		table.departed = map[fabric.Key]fabric.Instant{}
+	}
+	table.departed[key] = 0
 }
 
-func (table *prefixTable) releaseDeparted(migrations *migrationTable) {
-	for _, key := range slices.Clone(table.departed) {
-		if migrations.findDeparture(key) == nil {
+func (table *prefixTable) releaseDeparted(now fabric.Instant) {
+	for _, key := range slices.SortedFunc(maps.Keys(table.departed), fabric.Key.Compare) {
+		if releaseAt := table.departed[key]; releaseAt == 0 {
+			table.departed[key] = now.Add(packet.MaxDowntime)
+		} else if now >= releaseAt {
 			table.setPrefixes(key, nil)
 		}
 	}
@@ -191,4 +198,20 @@ func (table *prefixTable) appendPage(entries []vrf.LinkEntry, page int) []vrf.Li
 		entries = append(entries, slot)
 	}
 	return entries
+}
+
+// selectRoutedSource returns source, the sender of frame on port, unless that is a further MAC and frame is routed to a prefix of port.
+// A switch keeps such a packet from returning only by the VM's own MAC, so frame then gets that, and the result is that VM.
+func (rack *rack) selectRoutedSource(port *attachedPort, source *vm, frame []byte) *vm {
+	if source.key == port.key || packet.GetDestination(frame) != vrf.GatewayMAC {
+		return source
+	}
+	_, destination := packet.GetIPAddresses(frame)
+	owner, subnet := rack.vms.findActive(port.key), rack.routing.subnets[port.key.VNI].Subnet
+	if owner == nil || subnet == nil || subnet.IsGateway(destination) ||
+		!slices.ContainsFunc(port.policy.Prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(destination) }) {
+		return source
+	}
+	packet.SetMACs(frame, vrf.GatewayMAC, port.key.MAC)
+	return owner
 }

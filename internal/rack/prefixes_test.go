@@ -4,8 +4,11 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
@@ -44,5 +47,30 @@ func TestRackRejectsFormerNetwork(t *testing.T) {
 	}
 	if outdated := (vrf.SubnetState{VNI: 1, Version: 1, Network: 6, IsCurrent: true}); outdated.Replaces(new(r.getSubnetState(1))) {
 		t.Error("version 1 replaces version 2")
+	}
+}
+
+func TestPrefixesOutlastOnlyAMigration(t *testing.T) {
+	vm, policy := makeVM(1, true), api.Policy{Prefixes: []netip.Prefix{netip.MustParsePrefix("203.0.113.10/32")}}
+	for name, endHosting := range map[string]func(*fixture){
+		"migration": func(f *fixture) {
+			_, err := f.host.RemoveVM(testRack, getKey(vm))
+			f.requireNoError(err)
+		},
+		"deletion": func(f *fixture) { f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm))) },
+		"failure": func(f *fixture) {
+			f.host.FailVM(testRack, getKey(vm))
+			f.requireNoError(f.host.UpdatePort(f.Now, testRack, &Arrival{VM: vm, Policy: policy}))
+		},
+	} {
+		f, _ := newPortFixture(t, Arrival{VM: vm, Policy: policy})
+		isDeclared := func() bool { return f.host.racksByID[testRack].routing.prefixes.byVM[getKey(vm)] != nil }
+		endHosting(f)
+		if f.RunFor(time.Second); isDeclared() != (name == "migration") {
+			t.Errorf("1 s after the %s the prefix is declared: %t", name, isDeclared())
+		}
+		if f.RunFor(packet.MaxDowntime); isDeclared() {
+			t.Errorf("the prefix is still declared 6 s after the %s", name)
+		}
 	}
 }

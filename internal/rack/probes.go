@@ -22,6 +22,8 @@ const (
 	maxOpenProbes, openProbesPerDeclaredIP = 64, 4
 	// probeLifetime is how long a probe whose MAC has answered still waits for an answer at its IP.
 	probeLifetime = time.Second
+	// missedProbeTime is how long a guest may leave a probe of its declared IP unanswered before the rack polls that IP itself.
+	missedProbeTime = 250 * time.Millisecond
 	// maxUnansweredProbes ends the resending of an announcement whose guest has stopped.
 	maxUnansweredProbes = 32
 	maxGuestIPs         = 4
@@ -58,6 +60,11 @@ func (port *attachedPort) addProbe(probe openProbe) {
 		neighborCache.open = slices.Delete(neighborCache.open, 0, 1)
 	}
 	neighborCache.open = append(neighborCache.open, probe)
+}
+
+// hasOpenProbe reports whether a probe of ip at target that was written until latest is unanswered.
+func (port *attachedPort) hasOpenProbe(target fabric.MAC, ip fabric.IPv4, latest fabric.Instant) bool {
+	return slices.ContainsFunc(port.neighborCache.open, func(probe openProbe) bool { return probe.isFor(target, ip) && probe.sentAt <= latest })
 }
 
 // isProbeReply also recognizes the answer to packet.AppendSelfProbe.
@@ -185,6 +192,9 @@ func (prober *prober) probeGuest(now fabric.Instant, rack *rack, port *attachedP
 	if isRetry := target.unansweredProbeCount > 0; request.TargetMAC == 0 && (request.TargetIP == 0 || isRetry) {
 		prober.writeTargetProbes(port, port.listProbeTargets(target.key.MAC), isRetry)
 	}
+	if target.key == port.key && target.ip != 0 && request.TargetMAC != 0 && port.hasOpenProbe(port.key.MAC, target.ip, now.Add(-missedProbeTime)) {
+		port.declared.markUnanswered(target.ip.ToIP())
+	}
 	target.unansweredProbeCount = min(target.unansweredProbeCount+1, maxUnansweredProbes)
 	if prober.writeProbe(now, port, target.key.MAC, request); target.seenAt >= now && target.activity == activityActive {
 		prober.answerProbes(now, rack, port, target, nil)
@@ -214,7 +224,7 @@ func (prober *prober) probeOwner(now fabric.Instant, port *attachedPort, owner *
 // writeProbe adds the original form of request if the guest has left an earlier probe for that IP unanswered.
 func (prober *prober) writeProbe(now fabric.Instant, port *attachedPort, target fabric.MAC, request *packet.ARP) {
 	neighborCache := &port.neighborCache
-	isRetry := slices.ContainsFunc(neighborCache.open, func(probe openProbe) bool { return probe.isFor(target, request.TargetIP) })
+	isRetry := port.hasOpenProbe(target, request.TargetIP, now)
 	port.addProbe(openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
 	if request.TargetIP != 0 {
 		prober.writeARPProbes(port, target, api.VLANTags{}, request, isRetry || neighborCache.ignoresSelfProbes)

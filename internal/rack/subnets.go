@@ -60,7 +60,7 @@ func (router *Router) advance(now fabric.Instant, rack *rack) {
 	vnis := state.newVNIs
 	if now >= state.reportAt {
 		state.reportAt, vnis = now.Add(reportInterval), slices.Sorted(maps.Keys(rack.ports.byVNI))
-		state.prefixes.releaseDeparted(&rack.migrations)
+		state.prefixes.releaseDeparted(now)
 		router.forgetUnusedSubnets(rack)
 		entries = append(entries, state.prefixes.digests)
 		// A rack with nothing to report waits for the next request.

@@ -1,7 +1,9 @@
 package packet
 
 import (
+	"cmp"
 	"encoding/binary"
+	"iter"
 
 	"bilvane.example/evpn/api/fabric"
 )
@@ -136,6 +138,27 @@ func GetRackMAC(rack fabric.RackID) fabric.MAC {
 func GetSearchProbe() Probe {
 	probe, _ := DecodeProbeMAC(GetRackMAC(fabric.NoRack))
 	return probe
+}
+
+// GetGatewayProbe returns the search probe whose answer also returns to the switch id. Its nonce is the low bits of id, or all ones for zero.
+func GetGatewayProbe(id fabric.RouterID) Probe {
+	return Probe{Tag: GetSearchProbe().Tag, Nonce: cmp.Or(uint32(id)&MaxProbeNonce, MaxProbeNonce)}
+}
+
+// IsSearchMAC reports whether mac is the source of GetSearchProbe or of GetGatewayProbe.
+func IsSearchMAC(mac fabric.MAC) bool { return mac&^MaxProbeNonce == GetRackMAC(fabric.NoRack) }
+
+// ListSearchers yields each ID for which mac is the source of GetGatewayProbe.
+func ListSearchers(mac fabric.MAC) iter.Seq[fabric.RouterID] {
+	return func(yield func(fabric.RouterID) bool) {
+		for high := range fabric.RouterID(256) {
+			for _, id := range [...]fabric.RouterID{high << 24, high<<24 | fabric.RouterID(mac&MaxProbeNonce)} {
+				if GetGatewayProbe(id).getMAC() == mac && !yield(id) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // DecodeProbeMAC decodes the source of a probe or the destination of its reply. isProbe means only that mac can be one.

@@ -38,6 +38,8 @@ type ipPacket struct {
 	transport  []byte
 	protocol   uint8
 	isFragment bool
+	// fragmentID is the identification of a fragment.
+	fragmentID uint32
 }
 
 // skipVLANTags returns the type and the payload behind the VLAN tags of frame.
@@ -50,12 +52,14 @@ func skipVLANTags(frame []byte) (EtherType, []byte) {
 }
 
 // parse finds the IPv4 or IPv6 packet behind the VLAN tags of frame, which has at least EthernetHeaderSize bytes.
-func (ip *ipPacket) parse(frame []byte) {
+func (ip *ipPacket) parse(frame []byte) { ip.parseIP(skipVLANTags(frame)) }
+
+func (ip *ipPacket) parseIP(etherType EtherType, data []byte) {
 	const fragmentMask, offsetMask = 0x3fff, 0x1fff
-	etherType, data := skipVLANTags(frame)
 	switch {
 	case etherType == EtherTypeIPv4 && len(data) >= ipv4HeaderSize && data[0]>>4 == 4:
 		fragment, headerSize := binary.BigEndian.Uint16(data[6:]), 4*int(data[0]&0x0f)
+		ip.fragmentID = uint32(binary.BigEndian.Uint16(data[4:]))
 		if ip.data, ip.protocol, ip.isFragment = data, data[9], fragment&fragmentMask != 0; fragment&offsetMask == 0 && headerSize >= ipv4HeaderSize && headerSize <= len(data) {
 			ip.transport = data[headerSize:]
 		}
@@ -73,7 +77,7 @@ func (ip *ipPacket) skipExtensionHeaders() {
 		case protocolHopByHop, protocolRouting, protocolDestinationOptions:
 			size += headerUnit * int(header[1])
 		case protocolFragment:
-			if ip.isFragment = true; binary.BigEndian.Uint16(header[2:])>>3 != 0 {
+			if ip.isFragment, ip.fragmentID = true, binary.BigEndian.Uint32(header[4:]); binary.BigEndian.Uint16(header[2:])>>3 != 0 {
 				ip.protocol, ip.transport = header[0], nil
 				return
 			}

@@ -35,6 +35,12 @@ func (f *Forwarder) FindDestination(tenant *tenants.Segment, mac fabric.MAC) (de
 	return Destination{route{rack: f.paths.GetOrCreateRack(location)}, record.Sequence}, true
 }
 
+// IsHeard is paths.Selector.IsRackHeard for the rack of destination. It usually reads only what ForwardTo does.
+func (f *Forwarder) IsHeard(destination *Destination) bool {
+	r := &destination.route
+	return r.nextHop != nil && r.version == r.rack.Version && r.nextHop.IsReachable() || f.paths.IsRackHeard(r.rack)
+}
+
 // ForwardTo forwards p, a frame that this switch has routed.
 func (f *Forwarder) ForwardTo(now fabric.Instant, p *packet.Packet, destination *Destination) {
 	p.Kind, p.Rack, p.Sequence = packet.KindUnicast, destination.route.rack.ID, destination.sequence

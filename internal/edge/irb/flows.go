@@ -44,7 +44,8 @@ func (key *flowKey) isEqual(other *flowKey) bool {
 		key.sourceRack == other.sourceRack && key.addresses.IsIPv6 == other.addresses.IsIPv6
 }
 
-// flow is two cache lines. It states that the source is in key.sourceRack, and that its packets go to mac in tenant.
+// flow is two cache lines. It states that the source is in key.sourceRack, and that its packets go to mac in tenant while
+// the rack of that is heard.
 type flow struct {
 	key                  flowKey
 	sourceTenant, tenant *tenants.Segment
@@ -88,7 +89,7 @@ func (r *Router) RouteCached(now fabric.Instant, p *packet.Packet) (isRouted boo
 		return false
 	}
 	cached := r.flows.FindSlot(key.computeHash())
-	if cached == nil || !cached.key.isEqual(&key) || cached.version != r.getVersion(cached) {
+	if cached == nil || !cached.key.isEqual(&key) || cached.version != r.getVersion(cached) || !r.Forwarder.IsHeard(&cached.destination) {
 		return false
 	}
 	r.Observer.ObserveFrame(now, p.Frame)
@@ -129,4 +130,25 @@ func (r *Router) verifyDestination(now fabric.Instant, p *packet.Packet) {
 	if tenant := r.Tenants.Find(p.VNI); tenant != nil && r.IsOnline {
 		r.VerifyDestination(now, tenant, p.Frame)
 	}
+}
+
+// fragmentFlows holds the flow hashes of the latest fragmented datagrams. Only a first fragment has ports.
+type fragmentFlows struct{ slots []packet.RoutedFlow }
+
+const fragmentSlotCount = 256
+
+// hashFlow returns the hash of the fragment of that datagram which has arrived first, so that all reach one next hop.
+func (flows *fragmentFlows) hashFlow(frame []byte) uint64 {
+	decoded := packet.DecodeRoutedFlow(frame)
+	if decoded.Datagram == 0 {
+		return decoded.Hash
+	}
+	if flows.slots == nil {
+		flows.slots = make([]packet.RoutedFlow, fragmentSlotCount)
+	}
+	slot := &flows.slots[decoded.Datagram>>1%fragmentSlotCount]
+	if slot.Datagram != decoded.Datagram {
+		*slot = decoded
+	}
+	return slot.Hash
 }

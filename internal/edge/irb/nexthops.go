@@ -3,6 +3,7 @@ package irb
 import (
 	"cmp"
 	"net/netip"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
@@ -70,12 +71,7 @@ func (r *Router) selectNextHop(now fabric.Instant, q *request, destination netip
 		case isFirst && prefix.Bits() > 0 && r.isGateway(q.network, destination):
 			return nextHop{kind: hopGateway}
 		}
-		best, flowHash := nextHop{}, packet.HashFlow(q.frame)
-		for _, record := range records {
-			if candidate := r.getCandidate(now, q, record, flowHash); candidate.isBetter(&best) {
-				best = candidate
-			}
-		}
+		best := r.selectCandidate(now, q, records)
 		if best.kind == hopExternal && prefix.IsSingleIP() {
 			// A speaker withdraws the route of a host only after it has heard of its move into one of our racks.
 			if own := r.findHost(now, q.network, r.findSubnetRecord(q.network, destination), destination); own.isStable && r.isInOwnRack(&own) {
@@ -83,9 +79,8 @@ func (r *Router) selectNextHop(now fabric.Instant, q *request, destination netip
 			}
 		}
 		if best.isUsable {
-			// Without an alternative the state of the rack does not matter.
 			_, shorter := r.Networks.FindMatch(q.network, destination, prefix.Bits()-1)
-			best.isStable = isFirst && len(records) == 1 && len(shorter) == 0 && records[0].Kind == vrf.KindDeclaration
+			best.isStable = best.isStable && isFirst && len(records) == 1 && len(shorter) == 0 && records[0].Kind == vrf.KindDeclaration
 			return best
 		}
 		if maxBits = prefix.Bits() - 1; lastResort.kind == hopNone {
@@ -131,11 +126,11 @@ func (r *Router) findHost(now fabric.Instant, network vrf.NetworkID, record *vrf
 	if !r.lookUpIP(now, hop.tenant, hop.ip) {
 		return hop
 	}
-	if binding, location := hop.tenant.ResolveIP(hop.ip); location != fabric.NoRack {
-		hop.kind, hop.mac, hop.isStable = hopHost, binding.MAC, true
-	} else if hop.mac = findLastOwner(hop.tenant, hop.ip); hop.mac != 0 {
-		// A paused guest loses its binding, but a bridged sender would still have its MAC.
-		hop.kind = hopHost
+	host := r.resolveHost(now, hop.tenant, hop.ip)
+	if host.mac == 0 {
+		return hop
+	}
+	if hop.kind, hop.mac, hop.isStable = hopHost, host.mac, host.isCertain; host.needsSearch {
 		r.searchHost(now, network, &hop)
 	}
 	return hop
@@ -146,16 +141,6 @@ func (r *Router) lookUpIP(now fabric.Instant, tenant *tenants.Segment, ip fabric
 	return r.Tenants.LookUpIP(now, tenant, ip) || tenant.IsPartial() && r.IsLearning && !r.IsOnline
 }
 
-// findLastOwner returns the live MAC that had ip last, or zero.
-func findLastOwner(tenant *tenants.Segment, ip fabric.IP) fabric.MAC {
-	binding, _ := tenant.Bindings.Get(ip)
-	indexed, _ := tenant.FindOwner(ip.ToIPv4())
-	if location, _ := tenant.GetLocation(binding.MAC); location != fabric.NoRack && (indexed.MAC == 0 || binding.Sequence > indexed.Sequence) {
-		return binding.MAC
-	}
-	return indexed.MAC
-}
-
 // importSegment returns nil only for a trace, which joins nothing.
 func (r *Router) importSegment(now fabric.Instant, vni fabric.VNI) *tenants.Segment {
 	if r.IsTracing {
@@ -164,24 +149,39 @@ func (r *Router) importSegment(now fabric.Instant, vni fabric.VNI) *tenants.Segm
 	return r.Tenants.Join(now, vni)
 }
 
-// getCandidate returns the next hop of a declaration or an external route, which may be hopNone.
-func (r *Router) getCandidate(now fabric.Instant, q *request, record *vrf.Record, flowHash uint64) (hop nextHop) {
-	switch value := record.Value.(type) {
-	case *vrf.Declaration:
-		hop = r.findDeclaredVM(now, q, value.VM, fabric.RackID(record.Owner))
-		hop.preference = vmPreference
-	case *vrf.ExternalRoute:
-		hop = r.findExternalHop(now, q, value)
-		hop.preference = value.Preference
+// selectCandidate returns the best next hop of the declarations and external routes of one prefix, which may be hopNone.
+func (r *Router) selectCandidate(now fabric.Instant, q *request, records []*vrf.Record) (best nextHop) {
+	flowHash := r.pending.fragments.hashFlow(q.frame)
+	getWeight := func(identity uint64) uint64 { return packet.Mix(flowHash ^ packet.Mix(identity)) }
+	for _, record := range records {
+		var hop nextHop
+		switch value := record.Value.(type) {
+		case *vrf.Declaration:
+			weight := getWeight(getHostIdentity(value.VM))
+			if best.isUsable && best.preference == vmPreference && weight <= best.weight {
+				continue
+			}
+			hop = r.findDeclaredVM(now, q, value.VM, fabric.RackID(record.Owner))
+			hop.preference, hop.weight = vmPreference, weight
+		case *vrf.ExternalRoute:
+			hop = r.findExternalHop(now, q, value)
+			if hop.preference, hop.weight = value.Preference, getWeight(getHostIdentity(fabric.Key{VNI: hop.vni, MAC: hop.mac})); hop.vtep != nil {
+				hop.weight = getWeight(uint64(hop.vtep.ID))
+			}
+		}
+		if hop.isBetter(&best) {
+			best = hop
+		}
 	}
-	identity := uint64(hop.mac) ^ uint64(hop.vni)<<40
-	if hop.vtep != nil {
-		identity = uint64(hop.vtep.ID)
-	}
-	hop.weight = packet.Mix(flowHash ^ packet.Mix(identity))
-	return hop
+	return best
 }
 
+func getHostIdentity(host fabric.Key) uint64 { return uint64(host.MAC) ^ uint64(host.VNI)<<40 }
+
+// declarationLag is how long after a move the declaration of the new rack may take to arrive. That of another rack stands in for it.
+const declarationLag = time.Second
+
+// findDeclaredVM resolves the declaration of vm by rack.
 func (r *Router) findDeclaredVM(now fabric.Instant, q *request, vm fabric.Key, rack fabric.RackID) nextHop {
 	if subnet := r.findSubnet(vm.VNI); subnet == nil || subnet.Network != q.network || vm == (fabric.Key{VNI: q.vni, MAC: packet.GetSource(q.frame)}) {
 		return nextHop{}
@@ -191,12 +191,17 @@ func (r *Router) findDeclaredVM(now fabric.Instant, q *request, vm fabric.Key, r
 		return nextHop{}
 	}
 	if !r.Tenants.LookUpAddress(now, hop.tenant, vm.MAC) {
+		// A cut-off switch gets no answer.
+		hop.isUsable = r.IsOnline || !r.IsLearning
 		return hop
 	}
-	if location, _ := hop.tenant.GetLocation(vm.MAC); location != rack {
+	record, _ := hop.tenant.Get(vm.MAC)
+	age := time.Duration(r.Clock.Read(now) - record.GetClaimTime())
+	if record.Location() == fabric.NoRack || record.Rack != rack && age.Abs() >= declarationLag {
 		return nextHop{}
 	}
-	hop.kind, hop.isUsable = hopHost, r.hasPath(rack)
+	hop.kind, hop.isStable = hopHost, record.Rack == rack
+	hop.isUsable = r.mayReachHost(now, q, &hop)
 	return hop
 }
 
@@ -205,13 +210,10 @@ func (r *Router) isInOwnRack(hop *nextHop) bool {
 	return !r.Paths.GetOrCreateRack(location).IsThirdParty()
 }
 
-func (r *Router) hasPath(id fabric.RackID) bool {
-	rack := r.Paths.GetOrCreateRack(id)
-	if rack.GetWorkingLink() != nil {
-		return true
-	}
-	member := r.Paths.SelectNextHop(rack, r.Config.RouterID, 0)
-	return member != nil && member.IsReachable()
+func (r *Router) mayReachHost(now fabric.Instant, q *request, hop *nextHop) bool {
+	location, _ := hop.tenant.GetLocation(hop.mac)
+	p := packet.Packet{Kind: packet.KindUnicast, VNI: hop.vni, Ingress: r.Config.RouterID, Frame: q.frame}
+	return r.Paths.MayReachRack(now, r.Paths.GetOrCreateRack(location), &p)
 }
 
 // findExternalHop never returns a packet from a third-party switch to one, so two default routes form no loop.
@@ -225,7 +227,7 @@ func (r *Router) findExternalHop(now fabric.Instant, q *request, route *vrf.Exte
 		if hop.kind == hopGateway {
 			return nextHop{}
 		}
-		hop.isUsable = hop.kind == hopHost
+		hop.isUsable = hop.kind == hopHost && r.mayReachHost(now, q, &hop)
 		return hop
 	case q.vtep != nil:
 		return nextHop{}

@@ -11,7 +11,7 @@ import (
 )
 
 // The gateway finds a silent host with the search probe, whose answer any switch takes as a claim. So the record arrives
-// through a reflector, whichever link the answer takes.
+// through a reflector, whichever link the answer takes. It searches too while it sends to an owner that is not certain.
 
 const (
 	// A host gets a probe every searchInterval until searchTimeout, as from Linux.
@@ -33,7 +33,10 @@ type search struct {
 	digest             uint64
 	isResolved         bool
 	probeAt, expiresAt fabric.Instant
-	frames             []request
+	probeCount         int
+	// hasAnswer means that answerCache has changed since the last attempt.
+	hasAnswer bool
+	frames    []request
 }
 
 type pendingUsage struct{ searchCount, frameCount int }
@@ -42,8 +45,10 @@ type pendingQueue struct {
 	searches []*search
 	byKey    map[fabric.BindingKey]*search
 	// usage has an entry per network, and their sum under zero.
-	usage   map[vrf.NetworkID]pendingUsage
-	retryAt fabric.Instant
+	usage     map[vrf.NetworkID]pendingUsage
+	retryAt   fabric.Instant
+	answers   answerCache
+	fragments fragmentFlows
 }
 
 func (queue *pendingQueue) addUsage(network vrf.NetworkID, searchCount, frameCount int) {
@@ -61,7 +66,12 @@ func (r *Router) searchHost(now fabric.Instant, network vrf.NetworkID, hop *next
 	if current := queue.byKey[key]; current != nil || r.IsTracing {
 		return current
 	}
-	if queue.usage[0].searchCount >= maxSearches || queue.usage[network].searchCount >= maxSearchesPerNetwork {
+	// The searches for which no frame waits, as after the loss of a rack, leave half of each limit to the others.
+	share := 1
+	if hop.kind == hopHost {
+		share = 2
+	}
+	if share*queue.usage[0].searchCount >= maxSearches || share*queue.usage[network].searchCount >= maxSearchesPerNetwork {
 		return nil
 	}
 	if queue.byKey == nil {
@@ -103,7 +113,7 @@ func (r *Router) holdFrame(now fabric.Instant, q *request, hop *nextHop) {
 // advancePending has no deadline for a probe or a timeout, because BFD wakes the switch often enough.
 func (r *Router) advancePending(now fabric.Instant) fabric.Instant {
 	queue := &r.pending
-	if len(queue.searches) == 0 {
+	if queue.answers.deleteExpired(now); len(queue.searches) == 0 {
 		return fabric.Never
 	}
 	if now < queue.retryAt {
@@ -115,7 +125,7 @@ func (r *Router) advancePending(now fabric.Instant) fabric.Instant {
 		r.advanceSearch(now, current)
 	}
 	if queue.searches = slices.DeleteFunc(queue.searches, func(current *search) bool { return queue.byKey[current.key] != current }); len(queue.searches) == 0 {
-		*queue = pendingQueue{}
+		queue.searches, queue.byKey, queue.usage = nil, nil, nil
 	}
 	return fabric.Never
 }
@@ -126,18 +136,18 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 	if hasIP {
 		isResolved = r.lookUpIP(now, tenant, current.key.IP)
 	}
-	hasChanged, isExpired := isResolved != current.isResolved || tenant.GetRootDigest() != current.digest, now >= current.expiresAt
-	current.isResolved, current.digest = isResolved, tenant.GetRootDigest()
+	hasChanged, isExpired := current.hasAnswer || isResolved != current.isResolved || tenant.GetRootDigest() != current.digest, now >= current.expiresAt
+	current.isResolved, current.digest, current.hasAnswer = isResolved, tenant.GetRootDigest(), false
 	if hasChanged && hasIP && isResolved {
-		_, location := tenant.ResolveIP(current.key.IP)
-		isFound = location != fabric.NoRack
+		host := r.resolveHost(now, tenant, current.key.IP)
+		isFound = !host.needsSearch || host.mac != 0 && len(current.frames) > 0
 	}
 	// A probe names an IP of the network, so the search ends when its tenant segment leaves that.
 	if !isExpired && !isFound && (hasIP || !hasChanged) && r.findNetwork(origin{vni: current.key.VNI}) == current.network {
 		if hasIP && isResolved && now >= current.probeAt && r.IsOnline {
-			current.probeAt = now.Add(searchInterval)
+			current.probeAt, current.probeCount = now.Add(searchInterval), current.probeCount+1
 			r.Counters.HostSearches++
-			r.output = packet.AppendIPProbe(r.output[:0], packet.GetSearchProbe(), fabric.BroadcastMAC, current.key.IP)
+			r.output = packet.AppendIPProbe(r.output[:0], packet.GetGatewayProbe(r.Config.RouterID), fabric.BroadcastMAC, current.key.IP)
 			r.Forwarder.FloodFrame(now, tenant, &packet.Packet{VNI: current.key.VNI, Ingress: r.Config.RouterID, Frame: r.output})
 		}
 		return

@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/edge/flowcache"
 	"bilvane.example/evpn/internal/edge/forwarding"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
@@ -20,8 +21,6 @@ const (
 	bindingScanInterval = 10 * time.Millisecond
 	// A claim is probed at doubling intervals for ClaimLifetime, which outlasts duplicate address detection.
 	ClaimLifetime = 5 * time.Second
-	// contestedProbeInterval lets the search for the remaining owner of a reclaimed IP end within a second.
-	contestedProbeInterval = 400 * time.Millisecond
 	// duplicateLogInterval bounds the log of duplicate IP addresses per rack.
 	duplicateLogInterval = 10 * time.Second
 )
@@ -29,10 +28,8 @@ const (
 type bindingPurpose uint8
 
 const (
-	// bindingConfirm follows a frame in which a MAC used an IP.
+	// bindingConfirm follows a frame in which a MAC used an IP, or a record that takes the IP from it.
 	bindingConfirm bindingPurpose = iota
-	// bindingReclaim follows a record that takes an IP from a MAC in one of this switch's racks.
-	bindingReclaim
 	// bindingRefresh checks that a MAC still has an IP.
 	bindingRefresh
 	// bindingVerify does the same within a second, after a request for the IP was not flooded.
@@ -40,7 +37,7 @@ const (
 )
 
 // isClaim reports whether the task may take an IP for its MAC. The others check a record that exists.
-func (purpose bindingPurpose) isClaim() bool { return purpose < bindingRefresh }
+func (purpose bindingPurpose) isClaim() bool { return purpose == bindingConfirm }
 
 // bindingTask is the work in progress on one IP of one localKey. That has at most one claim and one check:
 // an unanswered claim withdraws nothing, so it cannot stand in for a verification.
@@ -64,10 +61,9 @@ type bindingTask struct {
 	dueAt, expiresAt fabric.Instant
 	// nextSearchAt is the earliest time at which a request may cause another broadcast probe.
 	nextSearchAt fabric.Instant
-	// A finished reclaim stays until expiresAt, so that two MACs with one IP do not take turns forever.
-	isFinished bool
-	// isAdopted means that advertised is the number of a sibling, whose record has finished this reclaim.
-	isAdopted bool
+	isFinished   bool
+	// isReclaim means that a record, and no frame, has started the claim.
+	isReclaim bool
 	// hasRival is set in a check that another MAC's claim waits for.
 	hasRival bool
 	// rank and basis are those of a claim. prevailing is the owner that it waits for, or the zero value.
@@ -104,13 +100,15 @@ type NeighborCache struct {
 	// nextDuplicateLogAt has an entry for each rack that has had a duplicate IP address.
 	nextDuplicateLogAt map[fabric.RackID]fabric.Instant
 	destinations       destinationChecks
+	changes            ownerChanges
 	// frame is reused for each probe and answer.
 	frame []byte
 }
 
 // MakeProber returns a prober without tasks, which works with the components of learner.
 func MakeProber(learner *Learner, forwarder *forwarding.Forwarder) NeighborCache {
-	return NeighborCache{components: learner.components, forwarder: forwarder, addresses: learner}
+	released := releasedIPs{flowcache.Make[releasedIP](flowcache.Sizes{Small: maxReleasedIPs, Large: maxReleasedIPs})}
+	return NeighborCache{components: learner.components, forwarder: forwarder, addresses: learner, changes: ownerChanges{released: released}}
 }
 
 // findTasks returns the tasks on ip. Either may be nil.
@@ -165,24 +163,14 @@ func (neighborCache *NeighborCache) startConfirmation(now fabric.Instant, l *lin
 	return neighborCache.startBindingTask(now, l, tenant, claim.mac, claim.ip, bindingConfirm)
 }
 
-// confirmBinding starts or renews the task of claim, and returns it. That is nil past a limit, and beside a reclaim.
+// confirmBinding starts or renews the task of claim, and returns it. That is nil past a limit.
 func (neighborCache *NeighborCache) confirmBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, claim ipClaim) *bindingTask {
 	t, _ := neighborCache.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: claim.mac}, l.Rack}, claim.ip)
 	isRunning := t != nil && !t.isFinished
-	if t != nil && t.purpose == bindingReclaim && claim.basis == basisOrdinary {
-		// Only an announcement renews the one reclaim of a rack.
-		if isRunning {
-			return nil
-		}
-		if owner := neighborCache.findPrevailingOwner(l, tenant, claim); owner.MAC != 0 {
-			neighborCache.challengeOwner(now, l, tenant, &owner, claim)
-			return nil
-		}
-	}
 	if isRunning {
 		claim = claim.join(t.getClaim())
 	}
-	if isBeforeProbe := isRunning && t.purpose == bindingConfirm && (t.round == 0 || t.isDeferred()); !isBeforeProbe {
+	if isBeforeProbe := isRunning && (t.round == 0 || t.isDeferred()); !isBeforeProbe {
 		if !claim.ip.IsUnicast() {
 			return nil
 		}
@@ -204,42 +192,15 @@ func (neighborCache *NeighborCache) confirmBinding(now fabric.Instant, l *links.
 	return t
 }
 
-// reclaimBinding probes mac, which has lost its IP to record, in case the IP came back before that arrived. rank is that of the lost binding.
-func (neighborCache *NeighborCache) reclaimBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, rank fabric.BindingRank, record *fabric.Binding) {
-	current, _ := neighborCache.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, record.IP)
-	switch {
-	case current != nil && current.purpose == bindingConfirm && current.basis != basisOrdinary && current.advertised == 0 && !current.isFinished:
-	case current == nil || current.purpose != bindingReclaim || current.advertised == 0 || rank > record.Rank:
-		if t := neighborCache.startBindingTask(now, l, tenant, mac, record.IP, bindingReclaim); t != nil {
-			// Only the answer shows whether a declaration still holds.
-			t.rank, t.basis = min(rank, fabric.RankUse), basisAnnouncement
-		}
-	case !current.isAdopted:
-		current.isFinished = true
-		neighborCache.logDuplicate(now, current)
+// reclaimBinding probes mac, which has lost ip and a binding of rank, in case the IP came back before that record arrived. Its answer is no
+// announcement, so it takes the IP only with a higher rank, or once the new owner is silent.
+func (neighborCache *NeighborCache) reclaimBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, rank fabric.BindingRank, ip fabric.IP) {
+	if current, _ := neighborCache.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip); current != nil && current.basis != basisOrdinary && current.advertised == 0 && !current.isFinished {
+		return
 	}
-}
-
-// adoptReclaim counts record, if a sibling has advertised it, as this switch's reclaim. Each rack then has one
-// reclaim, whatever the number and the delays of its switches, so the later owner has the last.
-func (neighborCache *NeighborCache) adoptReclaim(record *fabric.Binding) {
-	t, _ := neighborCache.findTasks(localKey{fabric.Key{VNI: record.VNI, MAC: record.MAC}, record.Rack}, record.IP)
-	if t != nil && t.purpose == bindingReclaim && t.advertised == 0 && !record.IsWithdrawn() {
-		t.advertised, t.isAdopted, t.isFinished = record.Sequence, true, true
-	}
-}
-
-// verifyContestedIPs probes each MAC that has its IP by a recent reclaim. Another MAC has used that IP too, and neither
-// announces that it removes it. Neighbors would then keep the MAC that announceOwner has given them.
-func (neighborCache *NeighborCache) verifyContestedIPs(now fabric.Instant) {
-	for _, t := range neighborCache.tasks {
-		if t.purpose != bindingReclaim || !t.isFinished || t.advertised == 0 || now < t.dueAt {
-			continue
-		}
-		t.dueAt = now.Add(contestedProbeInterval)
-		if binding, _ := t.segment.Bindings.Get(t.ip); binding.MAC == t.MAC && !binding.IsWithdrawn() {
-			neighborCache.startVerification(now, t.link, t.segment, verification{owner: t.MAC, ip: t.ip})
-		}
+	if t := neighborCache.startBindingTask(now, l, tenant, mac, ip, bindingConfirm); t != nil {
+		// Only the answer shows whether a declaration still holds.
+		t.rank, t.isReclaim = min(rank, fabric.RankUse), true
 	}
 }
 
@@ -264,7 +225,6 @@ func (neighborCache *NeighborCache) advanceBindings(now fabric.Instant) {
 		return
 	}
 	neighborCache.scanAt = now.Add(bindingScanInterval)
-	neighborCache.verifyContestedIPs(now)
 	budget, spent := taskBudget, map[*tenants.Segment]int{}
 	// A task may start others, so they are removed afterwards.
 	for _, t := range neighborCache.tasks {
@@ -274,7 +234,7 @@ func (neighborCache *NeighborCache) advanceBindings(now fabric.Instant) {
 		}
 	}
 	neighborCache.tasks = slices.DeleteFunc(neighborCache.tasks, func(t *bindingTask) bool {
-		if !t.isFinished || t.purpose == bindingReclaim && now < t.expiresAt {
+		if !t.isFinished {
 			return false
 		}
 		t.segment.BindingTaskCount--
@@ -456,15 +416,16 @@ func (neighborCache *NeighborCache) receiveBindingReply(now fabric.Instant, l *l
 		}
 		return
 	case t.purpose.isClaim() && neighborCache.deferClaim(now, t):
-		t.isFinished = t.purpose == bindingReclaim
+		if t.isReclaim {
+			neighborCache.logDuplicate(now, t)
+		}
 		return
 	case isFull || !isExclusive:
 		// A tombstone makes every switch flood requests for an anycast address, one of another MAC, or one past the limit.
 		if isFull {
 			neighborCache.links.Refuse(now, l, p.VNI, links.RefusedBinding)
 		}
-		indexed, _ := t.segment.FindOwner(ip.ToIPv4())
-		if t.isFinished = current.IsWithdrawn() || !isKnown && indexed.MAC == 0; t.isFinished {
+		if t.isFinished = current.IsWithdrawn() || !isKnown && t.segment.FindIPOwner(ip).MAC == 0; t.isFinished {
 			return
 		}
 		claim.WithdrawnAt = neighborCache.Clock.Read(now).Seconds()

@@ -73,8 +73,7 @@ func (neighborCache *NeighborCache) findPrevailingOwner(l *links.Link, tenant *t
 	if record, _ := tenant.Get(claim.mac); record.IP.ToIP() == claim.ip {
 		claim.rank = max(claim.rank, fabric.RankUse)
 	} else if !isBound && !claim.outranks(&owner) {
-		holder, _ := tenant.FindOwner(claim.ip.ToIPv4())
-		owner.MAC = holder.MAC
+		owner.MAC = tenant.FindIPOwner(claim.ip).MAC
 	}
 	if owner.MAC == 0 || owner.MAC == claim.mac || owner.IsWithdrawn() || claim.outranks(&owner) {
 		return fabric.Binding{}
@@ -145,18 +144,28 @@ func (neighborCache *NeighborCache) releaseFrames(now fabric.Instant, t *binding
 
 // askRouteHolder follows an answer from binding. If another MAC has that IP in its route, it may have returned, and outrank the binding.
 func (neighborCache *NeighborCache) askRouteHolder(now fabric.Instant, l *links.Link, tenant *tenants.Segment, binding *fabric.Binding) {
-	if holder, _ := tenant.FindOwner(binding.IP.ToIPv4()); !mayBeDeclared(binding) && holder.MAC != 0 && holder.MAC != binding.MAC {
+	if holder := tenant.FindIPOwner(binding.IP).Route; !mayBeDeclared(binding) && holder.MAC != 0 && holder.MAC != binding.MAC {
 		neighborCache.requestVerification(now, l, tenant, holder.Location(), verification{owner: holder.MAC, ip: binding.IP, rival: binding.MAC})
 	}
 }
 
-// AnnounceRouteIP follows record, which has the IP of another MAC's address. If a declaration holds that IP, record only makes a claim.
-func (neighborCache *NeighborCache) AnnounceRouteIP(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) {
-	ip := record.IP.ToIP()
-	owner, _ := tenant.Bindings.Get(ip)
-	if location, _ := tenant.GetLocation(owner.MAC); owner.Rank != fabric.RankDeclared || owner.IsWithdrawn() || owner.MAC == record.MAC || location == fabric.NoRack {
-		neighborCache.announceOwner(tenant, &fabric.Binding{BindingKey: fabric.BindingKey{VNI: record.VNI, IP: ip}, MAC: record.MAC}, record.Rack)
-	} else if l := neighborCache.links.Find(record.Location()); l != nil {
-		neighborCache.confirmBinding(now, l, tenant, ipClaim{mac: record.MAC, ip: ip})
+// ClaimRouteIP follows record, whose IP has a record of another MAC too. If it is in one of this switch's racks, its guest is
+// probed, because only a binding replaces a binding, and outlasts a migration of the other MAC.
+func (neighborCache *NeighborCache) ClaimRouteIP(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) {
+	l := neighborCache.links.Find(record.Location())
+	if owner := tenant.FindIPOwner(record.IP.ToIP()); l != nil && owner.HasRival(record.MAC) && (owner.MAC != record.MAC || !owner.IsUndisputed) {
+		neighborCache.confirmBinding(now, l, tenant, ipClaim{mac: record.MAC, ip: record.IP.ToIP()})
+	}
+}
+
+// ClaimJoinedIPs is ClaimRouteIP for the addresses that have arrived with the table of tenant, unless a later binding has taken their IP.
+func (neighborCache *NeighborCache) ClaimJoinedIPs(now fabric.Instant, tenant *tenants.Segment) {
+	if tenant.Bindings == nil {
+		return
+	}
+	for _, record := range tenant.AppendTracked(nil) {
+		if binding, isBound := tenant.Bindings.Get(record.IP.ToIP()); isBound && binding.Sequence < fabric.Sequence(record.GetClaimTime()) {
+			neighborCache.ClaimRouteIP(now, tenant, &record)
+		}
 	}
 }

@@ -10,21 +10,6 @@ import (
 // This file is the proxy ARP and ND of RFC 9161. Flooding a request is always correct, so a switch
 // answers only if its records agree on one owner, which it can have verified.
 
-// announceOwner corrects the neighbor caches in this switch's racks, which may hold an answer that it
-// gave before the record arrived (RFC 9161 section 3.2).
-func (neighborCache *NeighborCache) announceOwner(tenant *tenants.Segment, binding *fabric.Binding, ownerRack fabric.RackID) {
-	if !neighborCache.HasTable || !tenant.IsComplete() && !tenant.IsPartial() || !tenant.HasLocalAddress() {
-		return
-	}
-	neighborCache.frame = packet.AppendBindingAnnouncement(neighborCache.frame[:0], binding)
-	for _, rack := range neighborCache.tenants.ListHostingRacks(tenant) {
-		if l := rack.GetWorkingLink(); l != nil {
-			// The flag makes the owner's rack pass the frame to every port but the owner's.
-			neighborCache.links.SendFrame(l, &packet.Packet{VNI: binding.VNI, IsFromPort: rack.ID == ownerRack, Frame: neighborCache.frame})
-		}
-	}
-}
-
 // AnswerRequest answers a multicast ARP request or neighbor solicitation from the table, or passes it to the owner, and reports
 // whether it needs no flooding. Duplicate address detection is always flooded: an answer for a former
 // owner would make the new one give up the address.
@@ -83,6 +68,7 @@ func (neighborCache *NeighborCache) ForwardFrame(now fabric.Instant, l *links.Li
 	switch {
 	case neighborCache.ReturnFrame(l, p):
 	case !packet.GetDestination(p.Frame).IsMulticast():
+		neighborCache.correctSender(now, l, tenant, p)
 		neighborCache.forwarder.ForwardAndCache(now, tenant, p)
 	case !neighborCache.AnswerRequest(now, l, tenant, p) && neighborCache.tenants.AdmitBroadcast(now, l, tenant, p.Frame):
 		neighborCache.forwarder.FloodFrame(now, tenant, p)

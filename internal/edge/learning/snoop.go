@@ -74,10 +74,9 @@ func (learner *Learner) SnoopFrame(now fabric.Instant, l *links.Link, tenant *te
 // needsBinding reports whether the address of the sender of p cannot express claim by itself.
 func needsBinding(l *links.Link, tenant *tenants.Segment, p *packet.Packet, claim ipClaim) bool {
 	record, _ := tenant.Get(claim.mac)
-	_, isBound := tenant.Bindings.Get(claim.ip)
-	ip := claim.ip.ToIPv4()
+	owner, ip := tenant.FindIPOwner(claim.ip), claim.ip.ToIPv4()
 	isFurther := record.IP != ip && (record.IP != 0 || p.IsManaged && record.Location() == l.Rack)
-	return ip == 0 || isBound || isFurther || tenant.HasOtherOwner(ip, claim.mac)
+	return ip == 0 || owner.Binding.MAC != 0 || isFurther || owner.HasRival(claim.mac)
 }
 
 // changesBinding reports whether the table lacks claim, or may be about to get a record that an announcement must supersede.
@@ -181,14 +180,18 @@ func (learner *Learner) resumeLookups(now fabric.Instant, tenant *tenants.Segmen
 	}
 }
 
-// ReceiveSearchReply learns the sender, and starts to confirm its IP unless the table already has it.
-func (learner *Learner) ReceiveSearchReply(now fabric.Instant, l *links.Link, source fabric.Key, p *packet.Packet) {
+// ReceiveSearchReply learns the sender, and starts to confirm its IP unless the table already has it. It reports
+// whether a guest would have got that reply to its own request.
+func (learner *Learner) ReceiveSearchReply(now fabric.Instant, l *links.Link, source fabric.Key, p *packet.Packet) (isPermitted bool) {
 	arp, _ := packet.DecodeARP(p.Frame)
 	tenant, asserted := learner.LearnSource(now, l, source, p, &arp), packet.DecodeIPClaim(p.Frame)
-	if claim := newFrameClaim(p, asserted); asserted.MAC == source.MAC && changesBinding(tenant, claim, asserted) {
-		if claim.rank != fabric.RankDeclared {
-			claim.basis = basisSearch
-		}
+	claim := newFrameClaim(p, asserted)
+	isChange := asserted.MAC == source.MAC && changesBinding(tenant, claim, asserted)
+	if claim.rank != fabric.RankDeclared {
+		claim.basis = basisSearch
+	}
+	if isChange {
 		learner.neighborCache.confirmBinding(now, l, tenant, claim)
 	}
+	return learner.neighborCache.findPrevailingOwner(l, tenant, claim).MAC == 0
 }

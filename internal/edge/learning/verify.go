@@ -6,7 +6,6 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/edge/links"
-	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
 )
 
@@ -28,9 +27,6 @@ type verification struct {
 	// unanswered is a request for ip that no switch has answered or flooded, or nil.
 	unanswered *packet.Packet
 }
-
-// IsSearchMAC reports whether mac is the source of a request for verification, and of a broadcast probe.
-func IsSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.NoRack) }
 
 // requestVerification follows a frame from the rack of l about an IP whose owner is in location. It reports false
 // if a wrong record would stay: no switch can probe the owner, or its withdrawal would not arrive.
@@ -55,13 +51,7 @@ func (neighborCache *NeighborCache) requestVerification(now fabric.Instant, l *l
 // canProbeRack reports whether a request for verification that follows a frame on l reaches a switch that can probe the VMs of location.
 func (neighborCache *NeighborCache) canProbeRack(l *links.Link, location fabric.RackID) bool {
 	rack := neighborCache.paths.GetOrCreateRack(location)
-	return neighborCache.IsOnline && !rack.IsThirdParty() && (rack.GetWorkingLink() != nil || location != l.Rack && neighborCache.hasReachableNextHop(rack))
-}
-
-// hasReachableNextHop reports whether frames for rack go to another switch that some reflector hears.
-func (neighborCache *NeighborCache) hasReachableNextHop(rack *paths.Rack) bool {
-	nextHop := neighborCache.paths.SelectNextHop(rack, neighborCache.Config.RouterID, 0)
-	return nextHop != nil && nextHop.IsReachable()
+	return neighborCache.IsOnline && !rack.IsThirdParty() && (rack.GetWorkingLink() != nil || location != l.Rack && neighborCache.paths.IsRackHeard(rack))
 }
 
 // verifyRival follows a claim of ip for mac that starts no probe. If the table has another owner, that one is probed instead.
@@ -96,7 +86,7 @@ func (neighborCache *NeighborCache) newSearchPacket(l *links.Link, tenant *tenan
 
 // ReceiveVerificationRequest reports whether it consumed p. Otherwise p is forwarded like any frame.
 func (neighborCache *NeighborCache) ReceiveVerificationRequest(now fabric.Instant, p *packet.Packet) bool {
-	if !IsSearchMAC(packet.GetSource(p.Frame)) {
+	if !packet.IsSearchMAC(packet.GetSource(p.Frame)) {
 		return false
 	}
 	l, tenant := neighborCache.links.Find(p.Rack), neighborCache.tenants.Find(p.VNI)

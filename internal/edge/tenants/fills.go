@@ -33,7 +33,7 @@ type fillScans struct {
 func (s *Set) CompleteFill(now fabric.Instant, tenant *Segment, resolved *table.Segment, racks []fabric.RackID, onClaim func(fabric.RackID)) {
 	resolved.VisitLive(func(_ fabric.MAC, rack fabric.RackID) { racks = append(racks, rack) })
 	tenant.TrackRacks(s.links.GetRacks())
-	tenant.state, tenant.owners, tenant.expired.version = node.SegmentComplete, nil, 0
+	tenant.state, tenant.expired.version = node.SegmentComplete, 0
 	tenant.hosting = &hostingIndex{scan: &fillScan{racks: racks}}
 	liveCount := s.liveCount + tenant.CountLive() - resolved.CountLive()
 	for _, record := range tenant.AppendTracked(nil) {

@@ -9,12 +9,12 @@ import (
 
 // A miss in a partial table is no absence. So whatever acts on a miss looks the key up first.
 
-// The frames of one tenant segment ask for at most lookupRate keys per second, after lookupBurst.
+// The frames of one tenant segment ask for at most lookupRate new keys per second, after lookupBurst.
 const lookupRate, lookupBurst = 20_000, 1 << 13
 
 // StartPartial puts the partial table of tenant into effect. It may have been whole, and have lost addresses of other switches' racks.
 func (s *Set) StartPartial(now fabric.Instant, tenant *Segment) {
-	tenant.state, tenant.owners, tenant.hosting, tenant.expired.version = node.SegmentFilling, nil, nil, 0
+	tenant.state, tenant.hosting, tenant.expired.version = node.SegmentFilling, nil, 0
 	if s.Config.Import == config.ImportOnDemand {
 		tenant.state = node.SegmentOnDemand
 	}
@@ -44,7 +44,7 @@ func (s *Set) CountCached() (count int) {
 // within the limits of tenant.
 func (s *Set) LookUpAddress(now fabric.Instant, tenant *Segment, mac fabric.MAC) (isResolved bool) {
 	isResolved = tenant.IsResolved(mac)
-	if !isResolved && tenant.admitLookup(now) {
+	if !isResolved && !tenant.IsLookupPending(mac) && tenant.admitLookup(now) {
 		s.replica.LookUpAddress(&tenant.Import, mac)
 	}
 	return isResolved
@@ -53,7 +53,7 @@ func (s *Set) LookUpAddress(now fabric.Instant, tenant *Segment, mac fabric.MAC)
 // LookUpIP is LookUpAddress for the result of ResolveIP.
 func (s *Set) LookUpIP(now fabric.Instant, tenant *Segment, ip fabric.IP) (isResolved bool) {
 	isResolved = tenant.IsIPResolved(ip) || !ip.IsUnicast()
-	if !isResolved && tenant.admitLookup(now) {
+	if !isResolved && !tenant.IsIPLookupPending(ip) && tenant.admitLookup(now) {
 		s.replica.LookUpIP(&tenant.Import, ip)
 	}
 	return isResolved

@@ -27,7 +27,7 @@ type ClientHost interface {
 	InstallTable(now fabric.Instant, imported *Import)
 	// MergeAddress and MergeBinding merge record into a complete import, and report whether it was newer.
 	MergeAddress(now fabric.Instant, imported *Import, record *fabric.Address, isBulk bool) bool
-	MergeBinding(now fabric.Instant, imported *Import, record *fabric.Binding) bool
+	MergeBinding(now fabric.Instant, imported *Import, record *fabric.Binding, isBulk bool) bool
 	// VerifyAddress advertises the VM of record again if it is in its rack, which is one of this switch's.
 	VerifyAddress(now fabric.Instant, imported *Import, record *fabric.Address)
 	// VerifyJoinRoutes does the same for each acknowledged route of an incomplete import, and reports whether there is one.

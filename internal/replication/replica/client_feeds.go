@@ -535,7 +535,7 @@ func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding, isB
 				st.recordContribution(f)
 			}
 		}
-		if isSelected && imported.isComplete && f.admitBinding(&imported.Segment, record, c.watermark) && c.host.MergeBinding(now, imported, record) {
+		if isSelected && imported.isComplete && f.admitBinding(&imported.Segment, record, c.watermark) && c.host.MergeBinding(now, imported, record, isBulk) {
 			if c.revokeConfirmations(imported, ^f.bit); !record.IsWithdrawn() {
 				c.recordClaim(now, imported, fabric.Timestamp(record.Sequence))
 			}

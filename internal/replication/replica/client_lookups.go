@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -137,7 +136,7 @@ func (lookups *feedLookups) stageUnresolved(imported *Import, record *fabric.Add
 		partial.hosting.add(listing, record.Rack)
 	}
 	isLocal := c.config.Racks.Contains(record.Rack)
-	if isLocal {
+	if isLocal || isResolved {
 		partial.watchIP(record.IP)
 	}
 	if isResolved {
@@ -360,8 +359,7 @@ func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
 	}
 	if l.key.isIP() {
 		if len(partial.ips) > maxAbsentCount+2*imported.CountRecords() {
-			maps.DeleteFunc(partial.ips, func(ip fabric.IP, _ bool) bool { return partial.pending[lookupKey{ip: ip}] == nil })
-			c.watchLocalIPs(imported)
+			imported.forgetUnusedIPs()
 		}
 		partial.ips[l.key.ip] = true
 		return
@@ -381,6 +379,7 @@ func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
 
 func (c *Client) mergeResolved(now fabric.Instant, l *lookup) {
 	imported, record := l.imported, l.record
+	imported.partial.watchIP(record.IP)
 	c.host.MergeAddress(now, imported, &record, true)
 	if !record.IsWithdrawn() {
 		imported.partial.hosting.add(l.holders|imported.subscribed, record.Rack)

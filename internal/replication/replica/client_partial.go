@@ -173,15 +173,8 @@ func (c *Client) makePartial(now fabric.Instant, imported *Import) {
 		imported.staging.equal = 0
 		return
 	}
-	c.watchLocalIPs(imported)
+	imported.watchIPs()
 	c.config.Partial.InstallPartialTable(now, imported, 0)
-}
-
-// watchLocalIPs keeps the records that compete for the IP of a VM in this switch's racks.
-func (c *Client) watchLocalIPs(imported *Import) {
-	for _, record := range imported.AppendAtRacks(nil, c.config.Racks) {
-		imported.partial.watchIP(record.IP)
-	}
 }
 
 func (partial *partialTable) watchIP(ip fabric.IPv4) {
@@ -214,7 +207,7 @@ func (c *Client) dropInherited(now fabric.Instant, imported *Import) {
 	imported.DeleteFunc(isDropped)
 	partial.hasInherited, partial.ips = false, map[fabric.IP]bool{}
 	clear(partial.absent)
-	c.watchLocalIPs(imported)
+	imported.watchIPs()
 	imported.DeleteBindingsFunc(func(binding *fabric.Binding) bool {
 		return !imported.IsResolved(binding.MAC) && !partial.isKept(binding.IP)
 	})
@@ -280,7 +273,7 @@ func (c *Client) commitFill(now fabric.Instant, imported *Import, st *staging) {
 	}
 	for _, ip := range keys.IPs {
 		if binding, isBound := st.table.Bindings.Get(ip); isBound {
-			c.host.MergeBinding(now, imported, &binding)
+			c.host.MergeBinding(now, imported, &binding, true)
 		}
 	}
 	c.replaceHiddenAddresses(now, imported)

@@ -143,7 +143,7 @@ func (c *Client) receiveDenial(now fabric.Instant, message *wire.Denial) {
 func (c *Client) finishSweep(now fabric.Instant, imported *Import) {
 	staged := &imported.staging.table
 	for _, record := range staged.Bindings.List() {
-		c.host.MergeBinding(now, imported, &record)
+		c.host.MergeBinding(now, imported, &record, true)
 	}
 	c.replaceHiddenAddresses(now, imported)
 }

@@ -237,5 +237,5 @@ func (b *unverifiedBinding) withdraw(now fabric.Instant, s *Server) {
 }
 
 func (b *unverifiedBinding) withdrawFromImport(now fabric.Instant, c *Client, imported *Import) {
-	c.host.MergeBinding(now, imported, b.newTombstone(c.getWithdrawalTime(imported)))
+	c.host.MergeBinding(now, imported, b.newTombstone(c.getWithdrawalTime(imported)), true)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A switch that imports a tenant segment on demand gets only the changes that it would keep: those of the keys that it has asked
-// for or been answered with, those of its racks, those that give a rack its first address, and every binding.
+// for or been answered with and of their IPs, those of its racks, those that give a rack its first address, and every binding.
 
 // maxFilterSize bounds the memory of one filter to about 20 MB.
 const maxFilterSize = 1 << 20
@@ -164,9 +164,8 @@ func (partial *partialSession) addToFilter(keys *wire.Keys, found *foundRecords)
 	for _, records := range [...][]fabric.Address{found.addresses, found.owners} {
 		for index := range records {
 			partial.addKey(filter, hashMACKey(vni, records[index].MAC))
-			if partial.peer.Racks.Contains(records[index].Rack) {
-				partial.addKey(filter, hashIPKey(vni, records[index].IP))
-			}
+			// A guest that sends to this MAC may have it as the owner of that IP.
+			partial.addKey(filter, hashIPKey(vni, records[index].IP))
 		}
 	}
 	if len(filter.keys) > maxFilterSize {

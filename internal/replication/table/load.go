@@ -85,4 +85,5 @@ func (s *Segment) fillBuckets(entries []entry) {
 		}
 		b.entries, entries = copyEntries(entries[:size], size), entries[size:]
 	}
+	s.buildIPIndex(int(s.count))
 }

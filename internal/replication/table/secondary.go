@@ -1,22 +1,13 @@
 package table
 
 import (
-	"math/bits"
-	"math/rand/v2"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
 )
 
-// The secondary indexes answer a lookup by rack or by IP without a scan. The first such lookup builds one. Each
-// holds hashes of MACs, among them former ones, so a lookup checks its results against the table.
-
-// secondaryIndexes is nil in a table that has had no such lookup.
-type secondaryIndexes struct {
-	byRack *rackIndex
-	byIP   *ipIndex
-}
-
+// rackIndex answers a lookup by rack without a scan. The first such lookup builds it. It holds
+// hashes of MACs, among them former ones, so a lookup checks its results against the table.
 type rackIndex struct {
 	racks Index[fabric.RackID, rackRecords]
 	// overgrown holds the racks whose lists are due for a compaction, and vacated those that have lost their last live address.
@@ -29,15 +20,6 @@ type rackRecords struct {
 	hashList
 	liveCount int
 	isVacated bool
-}
-
-func (indexes *secondaryIndexes) account(e *entry, sign int32) {
-	if indexes.byRack != nil {
-		indexes.byRack.account(e, sign)
-	}
-	if indexes.byIP != nil && sign > 0 && !indexes.byIP.add(e) {
-		indexes.byIP = nil
-	}
 }
 
 func (index *rackIndex) account(e *entry, sign int32) {
@@ -63,32 +45,24 @@ func (index *rackIndex) account(e *entry, sign int32) {
 	}
 }
 
-func (s *Segment) getIndexes() *secondaryIndexes {
-	if s.indexes == nil {
-		s.indexes = new(secondaryIndexes)
-	}
-	return s.indexes
-}
-
 func (s *Segment) getRackIndex() *rackIndex {
-	indexes := s.getIndexes()
-	if indexes.byRack == nil {
-		indexes.byRack = new(rackIndex)
+	if s.byRack == nil {
+		s.byRack = new(rackIndex)
 		for _, b := range s.buckets {
 			for index := range b.entries {
-				indexes.byRack.account(&b.entries[index], 1)
+				s.byRack.account(&b.entries[index], 1)
 			}
 		}
 	}
-	return indexes.byRack
+	return s.byRack
 }
 
 // limitRackIndex follows a replacement or deletion.
 func (s *Segment) limitRackIndex() {
-	if s.indexes == nil || s.indexes.byRack == nil {
+	if s.byRack == nil {
 		return
 	}
-	index := s.indexes.byRack
+	index := s.byRack
 	for _, rack := range index.overgrown {
 		if records := index.racks.Get(rack); records.isOvergrown() {
 			s.compactRack(records, rack)
@@ -122,7 +96,7 @@ func (s *Segment) ListHostingRacks() []fabric.RackID {
 
 // MayBeAloneInRack reports whether record, which the table has, is live, and no index shows another live address in its rack.
 func (s *Segment) MayBeAloneInRack(record *fabric.Address) bool {
-	return !record.IsWithdrawn() && (s.indexes == nil || s.indexes.byRack == nil || s.indexes.byRack.racks.Get(record.Rack).liveCount == 1)
+	return !record.IsWithdrawn() && (s.byRack == nil || s.byRack.racks.Get(record.Rack).liveCount == 1)
 }
 
 // TakeVacatedRacks returns, in ascending order, the racks without a live address that have had one since the last call.
@@ -138,81 +112,4 @@ func (s *Segment) TakeVacatedRacks() (racks []fabric.RackID) {
 	index.vacated = nil
 	slices.Sort(racks)
 	return racks
-}
-
-// ipIndex is a multimap with linear probing. A slot is the hash of a MAC and 16 bits of the hash of its IP, or zero.
-type ipIndex struct {
-	slots []uint64
-	count int
-	// seed keeps a tenant from choosing IPs that collide.
-	seed uint64
-}
-
-// maxOwnerProbeCount bounds the slots that one IP's probe sequence has, however many addresses share that IP.
-const maxOwnerProbeCount = 256
-
-func (index *ipIndex) locate(ip uint32) (position int, tag uint64) {
-	hash := mix(uint64(ip)^index.seed, 0x9e3779b97f4a7c15) * 0xd6e8feb86659fd93
-	return int(hash>>32) & (len(index.slots) - 1), hash>>16&0xffff | 1
-}
-
-// add reports false if the index is too full, and must be built again.
-func (index *ipIndex) add(e *entry) bool {
-	if e.isWithdrawn() || e.value == 0 {
-		return true
-	}
-	position, tag := index.locate(e.value)
-	slot := e.getHash()<<16 | tag
-	for range maxOwnerProbeCount {
-		switch index.slots[position] {
-		case slot:
-			return true
-		case 0:
-			index.slots[position] = slot
-			index.count++
-			return 3*index.count < 2*len(index.slots)
-		}
-		position = (position + 1) & (len(index.slots) - 1)
-	}
-	return true
-}
-
-func (s *Segment) getIPIndex() *ipIndex {
-	indexes := s.getIndexes()
-	if indexes.byIP == nil {
-		indexes.byIP = &ipIndex{slots: make([]uint64, 1<<bits.Len(uint(2*s.CountLive()+maxOwnerProbeCount))), seed: rand.Uint64()}
-		// A page that is read before it is written faults twice.
-		clear(indexes.byIP.slots)
-		for _, b := range s.buckets {
-			for index := range b.entries {
-				position, _ := indexes.byIP.locate(b.entries[index].value)
-				Prefetch(&indexes.byIP.slots[position])
-			}
-			for index := range b.entries {
-				indexes.byIP.add(&b.entries[index])
-			}
-		}
-	}
-	return indexes.byIP
-}
-
-// AppendOwners appends the live records that have ip, in the order of the table. It omits some if hundreds share ip.
-func (s *Segment) AppendOwners(records []fabric.Address, ip fabric.IPv4) []fabric.Address {
-	if ip == 0 {
-		return records
-	}
-	index := s.getIPIndex()
-	var hashes []uint64
-	position, tag := index.locate(uint32(ip))
-	for count := 0; count < maxOwnerProbeCount && index.slots[position] != 0; count++ {
-		if slot := index.slots[position]; slot&0xffff == tag {
-			b, entryIndex, isFound := s.search(slot >> 16)
-			if isFound && !b.entries[entryIndex].isWithdrawn() && b.entries[entryIndex].value == uint32(ip) {
-				hashes = append(hashes, slot>>16)
-			}
-		}
-		position = (position + 1) & (len(index.slots) - 1)
-	}
-	slices.Sort(hashes)
-	return s.appendHashes(records, hashes)
 }

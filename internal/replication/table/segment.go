@@ -34,7 +34,7 @@ type Segment struct {
 	Bindings *Bindings
 	// tracked is nil unless TrackRacks was called.
 	tracked        *trackedRecords
-	indexes        *secondaryIndexes
+	byRack         *rackIndex
 	buckets        []bucket
 	digest         uint64
 	vni            fabric.VNI
@@ -42,6 +42,8 @@ type Segment struct {
 	count          int32
 	tombstoneCount int32
 	revisions      revisionTable
+	// byIP is nil in a table that is small enough to scan.
+	byIP *ipIndex
 }
 
 // NewSegment returns an empty table.
@@ -126,6 +128,10 @@ func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isAppl
 		return existing.Location(), false
 	}
 	s.account(b, current, -1)
+	if existing.IP != packed.getIP() {
+		s.byIP.remove(current)
+		s.byIP.add(&packed)
+	}
 	packed.location |= current.location & markFlag
 	*current = packed
 	s.revisions.replace(hash, existing.Revision, address.Revision)
@@ -142,8 +148,8 @@ func (s *Segment) account(b *bucket, e *entry, sign int32) {
 	if s.tracked != nil {
 		s.tracked.account(e, sign)
 	}
-	if s.indexes != nil {
-		s.indexes.account(e, sign)
+	if s.byRack != nil {
+		s.byRack.account(e, sign)
 	}
 	if e.isWithdrawn() {
 		s.tombstoneCount += sign
@@ -161,6 +167,11 @@ func (s *Segment) insert(b *bucket, index int, packed entry) {
 	}
 	b.entries[index] = packed
 	s.account(b, &packed, 1)
+	if getShardCount(int(s.count)) > s.byIP.countShards() {
+		s.buildIPIndex(int(s.count))
+	} else {
+		s.byIP.add(&packed)
+	}
 	if int(s.count) > maxMeanBucketSize<<s.bits || size >= maxBucketSize && s.bits < maxEagerBits {
 		s.split()
 	}
@@ -227,7 +238,9 @@ func (s *Segment) reserveDirectory(records []fabric.Address) {
 			return
 		}
 	}
-	for estimate := uint64(count) * (hashLimit >> maxEagerBits) / (span>>maxEagerBits + 1); estimate > (maxMeanBucketSize-2)<<s.bits && s.bits < maxEagerBits; {
+	estimate := uint64(count) * (hashLimit >> maxEagerBits) / (span>>maxEagerBits + 1)
+	s.reserveIPIndex(count, int(estimate))
+	for estimate > (maxMeanBucketSize-2)<<s.bits && s.bits < maxEagerBits {
 		s.split()
 	}
 }
@@ -273,6 +286,7 @@ func (s *Segment) deleteEntries(b *bucket, shouldDelete func(address *fabric.Add
 			return false
 		}
 		s.account(b, &e, -1)
+		s.byIP.remove(&e)
 		s.revisions.set(e.getHash(), 0)
 		return true
 	})

@@ -185,7 +185,7 @@ func TestCollidingMACsAreFoundInOneLargeBucket(t *testing.T) {
 func generateDistinctRecords(count int) []fabric.Address {
 	records := make([]fabric.Address, count)
 	for index := range records {
-		records[index] = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: fabric.MAC(rand.Uint64() >> 17)}, Rack: 1, Sequence: 1}
+		records[index] = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: fabric.MAC(rand.Uint64() >> 17)}, Rack: 1, Sequence: 1, IP: fabric.IPv4(index + 1)}
 	}
 	return records
 }

@@ -1,0 +1,117 @@
+package irb
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/vrf"
+)
+
+const (
+	otherMAC  fabric.MAC    = hostMAC + 1
+	otherRack fabric.RackID = 3
+)
+
+// addOtherRack attaches otherRack to the switch of remoteRack.
+func (f *fixture) addOtherRack() {
+	f.Paths.ApplyAttachment(f.now, &fabric.Attachment{Rack: otherRack, Switch: remoteSwitch.RouterID, Sequence: 1, Endpoint: remoteSwitch.Address, State: fabric.LinkUp})
+}
+
+func (f *fixture) declarePrefix(rack fabric.RackID, mac fabric.MAC, prefix string) {
+	f.writeRecord(vrf.GetDeclarationKey(rack, int(mac&0xff)), &vrf.Declaration{VM: fabric.Key{VNI: getSubnetVNI(red, 1), MAC: mac}, Prefixes: []netip.Prefix{netip.MustParsePrefix(prefix)}})
+}
+
+// answerSearch returns the reply of mac to the gateway's probe for ip.
+func (f *fixture) answerSearch(ip string, mac fabric.MAC) {
+	probe, _ := packet.DecodeARP(packet.AppendIPProbe(nil, packet.GetGatewayProbe(f.Config.RouterID), fabric.BroadcastMAC, parseIP(ip)))
+	f.ReturnSearchAnswer(f.now, &packet.Packet{VNI: getSubnetVNI(red, 1), Frame: packet.AppendARPReply(nil, &probe, mac)})
+	f.runFor(10 * time.Millisecond)
+	f.takeFrame()
+}
+
+func TestGatewayKeepsTheMACThatAnswersForAnUnboundIP(t *testing.T) {
+	const ip = "10.0.1.200"
+	for _, id := range []fabric.RouterID{7, 0x0a000000, 0x0affffff} {
+		f := newFixture(t, id)
+		f.writeHost(getSubnetVNI(red, 1), hostMAC, remoteRack)
+		f.writeHost(getSubnetVNI(red, 1), otherMAC, remoteRack)
+		f.answerSearch(ip, otherMAC)
+		f.routePacket(red, ip)
+		f.runFor(10 * time.Millisecond)
+		if f.answerSearch(ip, hostMAC); f.CountHeld() != 0 {
+			t.Fatalf("switch %v: CountHeld is %d after the answer, expected 0", id, f.CountHeld())
+		}
+		f.answerSearch(ip, otherMAC)
+		f.requireHost(ip, hostMAC)
+
+		f.runFor(answerFreshTime)
+		f.requireHost(ip, hostMAC)
+		f.runFor(searchInterval + 20*time.Millisecond)
+		f.answerSearch(ip, otherMAC)
+		f.requireHost(ip, otherMAC)
+	}
+}
+
+func TestCachedFlowToDeadRackStartsSearch(t *testing.T) {
+	f := newFixture(t, 7)
+	f.writeHost(getSubnetVNI(red, 1), hostMAC, remoteRack, "10.0.1.5")
+	f.requireHost("10.0.1.5", hostMAC)
+	f.Paths.ApplyAttachment(f.now, &fabric.Attachment{Rack: remoteRack, Switch: remoteSwitch.RouterID, Sequence: 2, Endpoint: remoteSwitch.Address, State: fabric.LinkDown})
+	for index := range 50 {
+		// Another change of the table neither ends the search nor repeats its probe.
+		f.routePacket(red, "10.0.1.5")
+		f.runFor(10 * time.Millisecond)
+		if index > 0 {
+			f.writeHost(getSubnetVNI(red, 1), otherMAC, remoteRack)
+		} else if f.Counters.HostSearches != 1 {
+			t.Fatalf("HostSearches is %d after the first packet, expected 1", f.Counters.HostSearches)
+		}
+	}
+	if f.Counters.HostSearches != 1 {
+		t.Errorf("HostSearches is %d after 500 ms, expected 1", f.Counters.HostSearches)
+	}
+}
+
+func TestPrefixFollowsItsVMBeforeTheNewDeclaration(t *testing.T) {
+	f, vni := newFixture(t, 7), getSubnetVNI(red, 1)
+	f.addOtherRack()
+	f.writeHost(vni, hostMAC, remoteRack)
+	f.writeHost(vni, otherMAC, remoteRack)
+	f.declarePrefix(remoteRack, hostMAC, "203.0.113.0/24")
+	f.declarePrefix(remoteRack, otherMAC, "0.0.0.0/0")
+	f.Tenants.Find(vni).Merge(&fabric.Address{Key: fabric.Key{VNI: vni, MAC: hostMAC}, Rack: otherRack, Sequence: fabric.Sequence(f.Clock.Read(f.now))})
+	f.requireHost("203.0.113.1", hostMAC)
+	f.runFor(declarationLag)
+	f.requireHost("203.0.113.1", otherMAC)
+}
+
+func TestPrefixStaysBehindUnheardSwitchUntilNoPathIsFound(t *testing.T) {
+	f, vni := newFixture(t, 7), getSubnetVNI(red, 1)
+	f.writeHost(vni, hostMAC, remoteRack)
+	f.declarePrefix(remoteRack, hostMAC, "203.0.113.0/24")
+	f.writeDefaultRoute(0, red, firstVTEP, 0x0200_0000_00ff)
+	f.Paths.SetView(f.now, []fabric.RouterID{firstVTEP}, true)
+	var isExternal []bool
+	for range 60 {
+		isExternal = append(isExternal, f.routePacket(red, "203.0.113.1").vni == getL3VNI(red))
+		f.runFor(10 * time.Millisecond)
+	}
+	if !slices.Equal(slices.Compact(isExternal), []bool{false, true}) {
+		t.Errorf("the use of the default route changed as %v, expected it only after the search", isExternal)
+	}
+}
+
+func TestFragmentsKeepTheHashOfTheirFlow(t *testing.T) {
+	const flagsOffset = packet.EthernetHeaderSize + 6
+	var flows fragmentFlows
+	whole := packet.AppendUDP(nil, &packet.UDP{SourceIP: 1, DestinationIP: 2, SourcePort: 3, DestinationPort: 4, Payload: make([]byte, 16)})
+	first, second := slices.Clone(whole), slices.Clone(whole)
+	first[flagsOffset], second[flagsOffset], second[flagsOffset+1] = 0x20, 0, 3
+	if hashes := []uint64{flows.hashFlow(whole), flows.hashFlow(first), flows.hashFlow(second)}; len(slices.Compact(hashes)) != 1 {
+		t.Errorf("a datagram and two fragments have the hashes %x, expected one", hashes)
+	}
+}
