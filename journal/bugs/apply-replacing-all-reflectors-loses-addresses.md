@@ -1,0 +1,15 @@
+# One edit that replaces every reflector loses acknowledged addresses
+
+- **Promise:** B4, O20.
+- **Priority:** 2.
+- **Trigger:** One edit adds two reflectors and removes both old ones, while the only switch of a rack is stopped. `config apply -i --skip-unreachable` runs, and the old reflectors are stopped, as docs/deployment.md says.
+- **Got:** The new reflectors serve without that rack's address, long before its timeout. Seen once without any fault: before the apply, the commands took their empty tables for the fabric's. `network create` then accepted an L3 VNI in use, and after the apply the existing network was in a conflict.
+- **Runs:** 3 of 3 at 2e9e2cc1.
+- **Control:** passes 3 of 3. One edit adds the new reflectors, and a second removes the old ones.
+- **Cause:** `Rollout.Run` (internal/ops/operator/apply.go) changes only the nodes of the new inventory. So the old and the new reflectors never have a session, the new ones get only what running switches hold, and `CheckRemovals` does not require that a reflector stays.
+
+## Fix
+
+Not fixed.
+
+Found by a tester (a model). `test/bugs/operator/apply_replacing_all_reflectors_loses_addresses.py` shows it.
