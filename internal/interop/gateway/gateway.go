@@ -91,7 +91,7 @@ func New(settings *config.Reflector, fabricTable Table, speakers Speakers, logge
 		prefixes: prefixExporter{hosted: map[fabric.VNI]*hostedSegment{}, declarations: map[fabric.VNI]map[fabric.MAC][]*vrf.Record{}, counts: map[prefixRoute]int{}},
 		externals: prefixImporter{
 			byPath: map[routeKey]*importedPrefix{}, byRoute: map[prefixKey]*importedPrefix{},
-			written: map[fabric.RouterID]map[uint32]*vrf.ExternalRoute{}, inherited: map[int]bool{},
+			copies: map[prefixKey][]*vrf.Record{}, inherited: map[int]bool{},
 		},
 	}
 	g.cutOff.gateway, g.prefixes.gateway, g.externals.gateway = g, g, g

@@ -96,7 +96,8 @@ func TestImportedPrefixSurvivesRestartOfGateway(t *testing.T) {
 	}
 }
 
-func TestSecondGatewayReplacesRoutesOfUnreachableOne(t *testing.T) {
+// newTwoGatewayFixture has two gateways with one route of lowVTEP. The first then loses its path to the second.
+func newTwoGatewayFixture(t *testing.T) *fixture {
 	f := newFixture(t, 2)
 	f.addNetwork(1, testL3VNI)
 	for _, r := range f.reflectors {
@@ -107,9 +108,34 @@ func TestSecondGatewayReplacesRoutesOfUnreachableOne(t *testing.T) {
 	f.requireRouterMACs(t, testMAC, testMAC)
 	f.failed[f.reflectors[1].gateway.routerID], f.reflectors = true, f.reflectors[:1]
 	f.noteTopology()
-	f.requireRouterMACs(t, testMAC)
+	// The second gateway may be running, and would do the same to the records of the first.
+	f.requireRouterMACs(t, testMAC, testMAC)
+	return f
+}
+
+func TestSecondGatewayReplacesRoutesOfUnreachableOne(t *testing.T) {
+	f := newTwoGatewayFixture(t)
 	f.reflectors[0].receive(lowVTEP, newPrefixRoute(lowVTEP, testMAC).encodeWithdrawal())
 	f.requireRouterMACs(t)
+
+	f = newTwoGatewayFixture(t)
+	f.reflectors[0].receive(lowVTEP, newPrefixRoute(lowVTEP, testMAC+1).encodeAdvertisement())
+	f.requireRouterMACs(t, testMAC+1)
+}
+
+func TestWithdrawalOfCopyLosesToLaterWriteOfItsGateway(t *testing.T) {
+	f := newTwoGatewayFixture(t)
+	_, records := f.networks.FindMatch(1, netip.MustParseAddr("198.51.100.1"), 32)
+	copied := records[slices.IndexFunc(records, func(record *vrf.Record) bool { return f.failed[fabric.RouterID(record.Owner)] })]
+	changed := *copied.Value.(*vrf.ExternalRoute)
+	changed.RouterMAC++
+	// The other side of the partition gets the border router's UPDATE first.
+	written := f.networks.MakeSuccessor(f.reflectors[0].GetFabricTime(f.now), copied.Key, &changed)
+	f.runFor(time.Second)
+	f.reflectors[0].receive(lowVTEP, newPrefixRoute(lowVTEP, testMAC+1).encodeAdvertisement())
+	f.requireRouterMACs(t, testMAC+1)
+	f.WriteNetworkRecord(written)
+	f.requireRouterMACs(t, testMAC+1, testMAC+1)
 }
 
 func TestConflictWithdrawsRoutesOfSubnet(t *testing.T) {

@@ -33,8 +33,8 @@ type prefixImporter struct {
 	slots     []*importedPrefix
 	freeSlots []int
 	changes   workQueue[*importedPrefix]
-	// written holds the live records of each gateway.
-	written map[fabric.RouterID]map[uint32]*vrf.ExternalRoute
+	// copies holds the live records of the other gateways.
+	copies map[prefixKey][]*vrf.Record
 	// inherited holds the slots whose record is from an earlier process, until the speaker has repeated its routes.
 	inherited map[int]bool
 }
@@ -149,18 +149,13 @@ func (externals *prefixImporter) findSharedTarget(communities bgp.ExtendedCommun
 	return 0
 }
 
-// noteExternalRoute follows the merge of a record of any gateway.
-func (externals *prefixImporter) noteExternalRoute(record *vrf.Record) {
-	writer, slot := fabric.RouterID(record.Owner), int(record.Index)
+// noteExternalRoute follows the merge of a record of any gateway. previous may be nil.
+func (externals *prefixImporter) noteExternalRoute(previous, record *vrf.Record) {
+	slot := int(record.Index)
 	route, isLive := record.Value.(*vrf.ExternalRoute)
-	if externals.written[writer] == nil {
-		externals.written[writer] = map[uint32]*vrf.ExternalRoute{}
-	}
-	if externals.written[writer][record.Index] = route; !isLive {
-		delete(externals.written[writer], record.Index)
-	}
 	switch {
-	case writer != externals.gateway.routerID:
+	case fabric.RouterID(record.Owner) != externals.gateway.routerID:
+		externals.noteCopy(previous, record)
 	case slot < len(externals.slots) && externals.slots[slot] != nil:
 		externals.changes.add(externals.slots[slot])
 	case isLive:
@@ -173,13 +168,10 @@ func (externals *prefixImporter) noteExternalRoute(record *vrf.Record) {
 func (externals *prefixImporter) importPrefixes() (hasWork bool) {
 	for budget := workBudget; budget > 0 && externals.changes.getLength() > 0; budget-- {
 		entry := externals.changes.takeFirst()
-		switch {
-		case externals.slots[entry.slot] != entry || externals.inherited[entry.slot]:
-		case len(entry.paths) > 0:
-			best := slices.MaxFunc(entry.paths, func(left, right prefixPath) int { return cmp.Compare(left.route.Preference, right.route.Preference) })
-			externals.writeSlot(externals.gateway.routerID, uint32(entry.slot), best.route)
-		default:
-			externals.writeSlot(externals.gateway.routerID, uint32(entry.slot), nil)
+		if externals.slots[entry.slot] != entry || externals.inherited[entry.slot] {
+			continue
+		}
+		if externals.writeEntry(entry); len(entry.paths) == 0 {
 			if externals.slots[entry.slot], externals.freeSlots = nil, append(externals.freeSlots, entry.slot); externals.byRoute[entry.key] == entry {
 				delete(externals.byRoute, entry.key)
 			}
@@ -188,16 +180,25 @@ func (externals *prefixImporter) importPrefixes() (hasWork bool) {
 	return externals.changes.getLength() > 0
 }
 
-func (externals *prefixImporter) writeSlot(writer fabric.RouterID, slot uint32, value vrf.Value) {
-	g := externals.gateway
-	table, key := g.table.GetNetworks(), vrf.Key{Kind: vrf.KindExternalRoute, Owner: uint64(writer), Index: slot}
-	if !vrf.IsEqual(table.GetValue(key), value) {
-		g.table.WriteNetworkRecord(table.MakeSuccessor(g.table.GetFabricTime(g.now), key, value))
+// getRoute returns the best route of entry, or nil if entry is nil or has no path.
+func (entry *importedPrefix) getRoute() vrf.Value {
+	if entry == nil || len(entry.paths) == 0 {
+		return nil
 	}
+	return slices.MaxFunc(entry.paths, func(left, right prefixPath) int { return cmp.Compare(left.route.Preference, right.route.Preference) }).route
 }
 
-// auditPrefixes follows importTopology. It withdraws the records of an earlier process, and of a gateway that is out of
-// reach, once this one has the routes of their VTEP. That gateway writes them again when it returns.
+func (externals *prefixImporter) writeEntry(entry *importedPrefix) {
+	g := externals.gateway
+	table, key := g.table.GetNetworks(), vrf.Key{Kind: vrf.KindExternalRoute, Owner: uint64(g.routerID), Index: uint32(entry.slot)}
+	if route := entry.getRoute(); !vrf.IsEqual(table.GetValue(key), route) {
+		g.table.WriteNetworkRecord(table.MakeSuccessor(g.table.GetFabricTime(g.now), key, route))
+	}
+	externals.withdrawCopies(externals.appendOutdatedCopies(nil, entry.key))
+}
+
+// auditPrefixes follows importTopology. It withdraws the records of an earlier process, and the outdated ones of a
+// gateway that is out of reach, once this one has the routes of their VTEP.
 func (externals *prefixImporter) auditPrefixes() {
 	g := externals.gateway
 	for _, slot := range slices.Sorted(maps.Keys(externals.inherited)) {
@@ -206,16 +207,11 @@ func (externals *prefixImporter) auditPrefixes() {
 			externals.changes.add(externals.slots[slot])
 		}
 	}
-	for _, writer := range slices.Sorted(maps.Keys(externals.written)) {
-		if g.table.IsReflectorReachable(writer) || writer == g.routerID {
-			continue
-		}
-		for _, slot := range slices.Sorted(maps.Keys(externals.written[writer])) {
-			if from := g.importer.vteps[externals.written[writer][slot].VTEP]; from != nil && from.session == rib.SourceSynchronized {
-				externals.writeSlot(writer, slot, nil)
-			}
-		}
+	var outdated []*vrf.Record
+	for key := range externals.copies {
+		outdated = externals.appendOutdatedCopies(outdated, key)
 	}
+	externals.withdrawCopies(outdated)
 }
 
 // NoteNetworkRecord reports that record has replaced previous, which may be nil.
@@ -225,7 +221,7 @@ func (g *Gateway) NoteNetworkRecord(previous, record *vrf.Record) {
 		g.prefixes.noteDeclaration(previous, false)
 		g.prefixes.noteDeclaration(record, true)
 	case vrf.KindExternalRoute:
-		g.externals.noteExternalRoute(record)
+		g.externals.noteExternalRoute(previous, record)
 	default:
 		g.prefixes.areSubnetsStale = true
 	}
