@@ -28,6 +28,8 @@ type Introduction struct {
 	// Uptime is how long ago a switch last lost its table.
 	Uptime    time.Duration
 	Watermark fabric.Timestamp
+	// SwitchVerifiedAt is the latest verified time among a switch's tables.
+	SwitchVerifiedAt fabric.Timestamp
 	// Cursor is the sender's position in the receiver's log, or zero.
 	Cursor Cursor
 }
@@ -43,6 +45,8 @@ type Progress struct {
 	StoredAt fabric.Timestamp
 	// HasHeardSwitches means that each of the sender's switches has told it its watermark.
 	HasHeardSwitches bool
+	// SwitchVerifiedAt is the latest Introduction.SwitchVerifiedAt that the sender knows from before its start.
+	SwitchVerifiedAt fabric.Timestamp
 }
 
 // SegmentDigest summarizes the addresses, bindings and tombstones of one tenant segment.
@@ -163,10 +167,10 @@ func appendReplication(output writer, message Message) writer {
 		return output.putDigests(subtypeSegmentsComplete, (*Offer)(message))
 	case *Introduction:
 		output = output.begin(subtypeIntroduction).putInteger(uint64(message.Incarnation), 8).putInteger(uint64(message.Uptime), 8).
-			putTimestamp(message.Watermark).putCursor(message.Cursor)
+			putTimestamp(message.Watermark).putTimestamp(message.SwitchVerifiedAt).putCursor(message.Cursor)
 	case *Progress:
 		output = output.begin(subtypeProgress).putCursor(message.Cursor).putTimestamp(message.Watermark).
-			putTimestamp(message.VerifiedAt).putTimestamp(message.StoredAt).putBool(message.HasHeardSwitches)
+			putTimestamp(message.VerifiedAt).putTimestamp(message.StoredAt).putBool(message.HasHeardSwitches).putTimestamp(message.SwitchVerifiedAt)
 	case *Marker:
 		output, _ = putList(output.begin(subtypeMarker).putInteger(message.ID, 8), message.Asked, MaxListLength)
 		output, _ = putList(output, message.Answered, MaxListLength)
@@ -247,14 +251,15 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 		return (*SegmentsComplete)(input.readDigests(&storage.offer))
 	case subtypeIntroduction:
 		storage.introduction = Introduction{
-			Incarnation: Incarnation(input.readInteger(8)), Uptime: time.Duration(input.readInteger(8)), Watermark: input.readTimestamp(), Cursor: input.readCursor(),
+			Incarnation: Incarnation(input.readInteger(8)), Uptime: time.Duration(input.readInteger(8)), Watermark: input.readTimestamp(),
+			SwitchVerifiedAt: input.readTimestamp(), Cursor: input.readCursor(),
 		}
 		input.require(storage.introduction.Incarnation != 0 && storage.introduction.Uptime >= 0)
 		return &storage.introduction
 	case subtypeProgress:
 		storage.progress = Progress{
 			Cursor: input.readCursor(), Watermark: input.readTimestamp(), VerifiedAt: input.readTimestamp(), StoredAt: input.readTimestamp(),
-			HasHeardSwitches: input.readBool(),
+			HasHeardSwitches: input.readBool(), SwitchVerifiedAt: input.readTimestamp(),
 		}
 		return &storage.progress
 	case subtypeMarker:

@@ -104,7 +104,9 @@ func (f *Feed) OpenSession(now fabric.Instant, transport Transport) {
 		transport.Send(&c.config.Policy)
 	}
 	f.transport, f.statedWatermark = transport, c.watermark
-	transport.Send(&wire.Introduction{Incarnation: c.getIncarnation(), Uptime: now.Sub(f.addedAt), Watermark: c.watermark, Cursor: f.cursor})
+	transport.Send(&wire.Introduction{
+		Incarnation: c.getIncarnation(), Uptime: now.Sub(f.addedAt), Watermark: c.watermark, SwitchVerifiedAt: c.findLatestVerification(), Cursor: f.cursor,
+	})
 }
 
 // CloseSession keeps the cursor and the unfinished reconciliations.

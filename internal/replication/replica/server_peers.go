@@ -264,6 +264,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.Progress:
 		p.recordProgress(message)
 		p.storedAt, p.hasHeardSwitches = message.StoredAt, message.HasHeardSwitches
+		s.retention.mergeSwitchVerification(message.SwitchVerifiedAt)
 		s.retention.mergeWatermark(now, message.Watermark)
 	case *wire.Marker:
 		if p.isReflector && !p.receiveMarker(now, message) {
@@ -306,6 +307,7 @@ func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introd
 	if p.isIntroduced {
 		return ErrNotIntroduced
 	}
+	s.retention.mergeSwitchVerification(introduction.SwitchVerifiedAt)
 	if s.retention.mergeWatermark(now, introduction.Watermark); p.session == nil {
 		return nil
 	}

@@ -36,6 +36,8 @@ type retention struct {
 	isHistoryNew bool
 	// isEveryTableLost is the last value of SetEveryTableLost.
 	isEveryTableLost bool
+	// switchVerifiedAt is the latest time before startedAt up to which some switch's table has been verified.
+	switchVerifiedAt fabric.Timestamp
 	// oldestCopy is the earliest claim time of a live record that a copy has supplied before the recovery, or zero.
 	oldestCopy fabric.Timestamp
 	// continuity is the end of the retention of the last verifiedAt that was within it at its instant. A clock that
@@ -117,12 +119,20 @@ func (s *Server) MayHaveMissedCollection(now fabric.Instant) bool {
 func (retention *retention) getUnknownWatermark(now fabric.Instant) fabric.Timestamp {
 	s := retention.server
 	duration := s.config.TombstoneRetention
-	// A table that knows the watermark f has been verified up to a retention after f.
+	// A table that knows the watermark f has been verified up to a retention after f, and further if an unheard switch has held f back.
+	verifiedAt := max(retention.watermark.Add(duration), retention.switchVerifiedAt)
 	maxWatermark := s.host.ReadClock(retention.startedAt).Add(-duration)
-	if retention.watermark.Add(duration+duration/retentionSteps) >= maxWatermark || !s.MayLackOldRecords() || retention.hasMeshHeardSwitches() || now.Sub(retention.startedAt) >= MaxSwitchAbsence {
+	if verifiedAt.Add(duration/retentionSteps) >= maxWatermark || !s.MayLackOldRecords() || retention.hasMeshHeardSwitches() || now.Sub(retention.startedAt) >= MaxSwitchAbsence {
 		return 0
 	}
 	return maxWatermark
+}
+
+// mergeSwitchVerification ignores a time after the start, which says nothing about the tables that were lost then.
+func (retention *retention) mergeSwitchVerification(verifiedAt fabric.Timestamp) {
+	if verifiedAt <= retention.server.host.ReadClock(retention.startedAt) {
+		retention.switchVerifiedAt = max(retention.switchVerifiedAt, verifiedAt)
+	}
 }
 
 // recordCopy precedes the merge of a copy into segment. A record that the table has may be a route, which a rack has just confirmed.
