@@ -251,3 +251,13 @@ func TestLateReturnsAloneThrottleNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestCanceledRepeatFreesItsSlot(t *testing.T) {
+	w, canceled := makeWindow(), timer{at: racktest.Start, generation: 1}
+	w.admit(racktest.Start, canceled)
+	var queue repeatQueue
+	queue.push(canceled)
+	if _, isDue := queue.popDue(racktest.Start, []vm{{generation: 2}}, &w); isDue || w.heldCount != 0 {
+		t.Errorf("the canceled timer is due: %t, and %d slots are held; expected false and 0", isDue, w.heldCount)
+	}
+}

@@ -39,9 +39,9 @@ func (s *Set) getDiagnostic() bfd.Diagnostic {
 		return bfd.PathDown
 	case reach == ReachSome:
 		return bfd.ReverseConcatenatedPathDown
-	case !s.IsServing:
+	case isCutOff:
 		return bfd.ConcatenatedPathDown
-	case reach == ReachThird:
+	case reach == ReachThird || !s.IsServing:
 		return bfd.NeighborSignaledDown
 	case s.isDrained:
 		return bfd.AdministrativelyDown
