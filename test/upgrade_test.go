@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	previousRelease = "d932909"
+	previousRelease = "2e9e2cc1"
 	failoverLimit   = 500 * time.Millisecond
 	storedVNI       = 200
 )
