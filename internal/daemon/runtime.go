@@ -14,12 +14,6 @@ import (
 
 const (
 	defaultGCPercent = 50
-	// A reflector's heap is mostly tables without pointers, so a quarter of headroom costs it little CPU time.
-	reflectorGCPercent = 25
-	// Tables hold no pointers, so a collection costs little however large they are. A switch collects
-	// after switchGCHeadroom bytes of allocations, but between minSwitchGCPercent and defaultGCPercent of its live heap.
-	switchGCHeadroom   = 2 << 20
-	minSwitchGCPercent = 10
 	// releaseDelay is the minimum time without a collection after which a bulk transfer has ended.
 	releaseDelay = time.Second
 	// releaseJitter spreads the releases of the processes of one host.
@@ -28,39 +22,49 @@ const (
 	releaseThreshold = 4 << 20
 )
 
+// gcHeadroom makes a node collect after bytes of allocations, but between minPercent and defaultGCPercent of its live heap.
+// Tables hold no pointers, so a collection costs little however large they are.
+type gcHeadroom struct{ bytes, minPercent uint64 }
+
+var (
+	switchHeadroom = gcHeadroom{bytes: 2 << 20, minPercent: 10}
+	// A reflector's allocations follow the rate of changes, and not the size of its table (journal/regressions-of-0.4.md).
+	reflectorHeadroom = gcHeadroom{bytes: 32 << 20, minPercent: 25}
+)
+
 // TuneRuntime configures the Go runtime for a process that runs one node of role. The GOMAXPROCS
 // and GOGC environment variables take precedence.
 func TuneRuntime(role api.Role) {
-	threadCount, gcPercent := runtime.GOMAXPROCS(0), defaultGCPercent
+	threadCount, headroom := runtime.GOMAXPROCS(0), gcHeadroom{}
 	switch role {
 	case api.RoleSwitch:
-		threadCount = 1
+		threadCount, headroom = 1, switchHeadroom
 	case api.RoleRack:
 		threadCount = min(threadCount, 2)
 	case api.RoleReflector:
 		// The loop, the store and two writers. Each collection would wake a thread per core, and wait for all of them.
-		threadCount, gcPercent = min(threadCount, 4), reflectorGCPercent
+		threadCount, headroom = min(threadCount, 4), reflectorHeadroom
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(threadCount)
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-		if role == api.RoleSwitch {
-			keepHeadroomConstant()
+		debug.SetGCPercent(defaultGCPercent)
+		if headroom.bytes != 0 {
+			headroom.keepConstant()
 		}
 	}
 	releaseMemoryAfterGrowth()
 }
 
-func keepHeadroomConstant() {
+func (headroom gcHeadroom) keepConstant() {
 	current, previousBytes := defaultGCPercent, uint64(0)
 	notifyAfterEachCollection(func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(live)
 		liveBytes := live[0].Value.Uint64()
-		percent := computeSwitchGCPercent(liveBytes)
-		if liveBytes > previousBytes+switchGCHeadroom/2 {
+		percent := headroom.computePercent(liveBytes)
+		if liveBytes > previousBytes+headroom.bytes/2 {
 			// A table is arriving, so a collection would find little garbage.
 			percent = defaultGCPercent
 		}
@@ -71,8 +75,8 @@ func keepHeadroomConstant() {
 	})
 }
 
-func computeSwitchGCPercent(liveBytes uint64) int {
-	return int(min(max(100*switchGCHeadroom/max(liveBytes, 1), minSwitchGCPercent), defaultGCPercent))
+func (headroom gcHeadroom) computePercent(liveBytes uint64) int {
+	return int(min(max(100*headroom.bytes/max(liveBytes, 1), headroom.minPercent), defaultGCPercent))
 }
 
 // releaseMemoryAfterGrowth returns the garbage of each bulk transfer to the operating system. The

@@ -49,6 +49,30 @@ func TestStandbyFeedWaitsLongestInAHealthyFabric(t *testing.T) {
 	}
 }
 
+func TestRecoveringReflectorDelaysNoInput(t *testing.T) {
+	for isServing, f := range map[bool]*fixture{true: newFixture(t), false: newRestartedFixture()} {
+		if !isServing {
+			f.first = f.connectSwitch(firstSwitch, 1)
+		}
+		f.reflector.stall.Host = busyHost{}
+		for sequence := range 100 {
+			update := newUpdate()
+			for index := range 60 {
+				update.Records = append(update.Records, newAddress(1, index, 1, fabric.Sequence(sequence+1)))
+			}
+			f.first.Send(update)
+			f.RunFor(10 * time.Millisecond)
+		}
+		if rate := f.reflector.server.GetChangeRate(f.Now); f.isServing() != isServing || rate <= batchedChangeRate {
+			t.Fatalf("serving is %t at %d changes a second, expected %t above %d", f.isServing(), rate, isServing, batchedChangeRate)
+		}
+		delay, extension := f.reflector.GetInputDelay(f.Now).Duration, f.reflector.feed.extendPause(f.Now, time.Millisecond)
+		if (delay > 0) != isServing || (extension > 0) != isServing {
+			t.Errorf("with serving %t, input waits for %v and a pause grows by %v", isServing, delay, extension)
+		}
+	}
+}
+
 func TestPausesGrowWithTheRateOnlyOnAContendedHost(t *testing.T) {
 	for _, host := range []node.Host{nil, busyHost{}} {
 		f := newFixture(t)
