@@ -45,10 +45,12 @@ type WatchEvent struct {
 	*AddressState
 	// Cursor is empty while a listing is in progress.
 	Cursor string `json:"cursor,omitempty"`
-	// Watermark is the fabric time before which tombstones are collected.
+	// Watermark is the fabric time before which tombstones are collected. It is absent while the table may lack an earlier record.
 	Watermark fabric.Timestamp `json:"collection_horizon,omitempty"`
 	// IsMeshIncomplete means that some reflector is out of this one's reach, and so may have other changes.
 	IsMeshIncomplete bool `json:"mesh_incomplete,omitempty"`
+	// IsQuarantined means that the reflector ignores some changes of the watched tenant segments.
+	IsQuarantined bool `json:"quarantined,omitempty"`
 }
 
 // AddressState is a record with its present effect.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"bilvane.example/evpn/api"
@@ -20,17 +19,14 @@ const (
 	watchIdleTimeout = 3 * api.WatchProgressInterval
 	// watchRetryInterval follows each failure.
 	watchRetryInterval = 100 * time.Millisecond
-	// selectionDelay is how long the other reflectors may take to answer after the first that is serving.
-	selectionDelay = 200 * time.Millisecond
-	// reselectionInterval is how often a watcher looks for a better reflector while its own does not reach all others.
-	reselectionInterval = 2 * time.Second
 	// maxEventSize bounds one line.
 	maxEventSize = 1 << 20
 )
 
 var (
-	errWatchIdle       = fmt.Errorf("no event within %v", watchIdleTimeout)
-	errBetterReflector = errors.New("another reflector reaches more switches")
+	errWatchIdle      = fmt.Errorf("no event within %v", watchIdleTimeout)
+	errMeshIncomplete = errors.New("it does not reach every other reflector, which may have further changes")
+	errQuarantined    = errors.New("it has quarantined a tenant segment, whose changes may be missing")
 )
 
 // WatchOptions configures Watch.
@@ -41,6 +37,9 @@ type WatchOptions struct {
 	ShouldList bool
 	// OnSynchronized, unless it is nil, is called whenever the handler has received the table of the reflector with index.
 	OnSynchronized func(index int)
+	// OnIncomplete, unless it is nil, is called with the cause when the table of the reflector with index may lack changes, and
+	// with nil when that ends. Watch looks for a better reflector meanwhile.
+	OnIncomplete func(index int, cause error)
 	// OnError, unless it is nil, is called with each failure from which Watch recovers. Watch returns an error that it returns.
 	OnError func(err error) error
 }
@@ -62,8 +61,8 @@ func Watch(ctx context.Context, reflectors []*Client, options WatchOptions, hand
 		}
 		return err
 	}
-	for {
-		err := w.followReflector(ctx)
+	for err := error(nil); ; {
+		err = w.followReflector(ctx, err)
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -88,31 +87,27 @@ type watcher struct {
 	// index is that of the present reflector, or -1. cursor is empty until its listing has ended.
 	index  int
 	cursor string
+	// incompleteCause is the last argument of OnIncomplete since the listing.
+	incompleteCause error
 }
 
-// followReflector returns the error that has ended one stream.
-func (w *watcher) followReflector(ctx context.Context) error {
-	index, err := selectReflector(ctx, w.reflectors, w.index)
-	if err != nil {
-		return err
+// followReflector returns the error that has ended one stream. previousErr has ended the last one.
+func (w *watcher) followReflector(ctx context.Context, previousErr error) (err error) {
+	selector := reflectorSelector{w.reflectors, w.options.VNI}
+	better, isSelected := errors.AsType[betterReflectorError](previousErr)
+	index := better.index
+	if !isSelected {
+		if index, err = selector.selectReflector(ctx, w.index); err != nil {
+			return err
+		}
 	}
 	if index != w.index {
 		w.index, w.cursor = index, ""
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var isMeshIncomplete atomic.Bool
-	go func() {
-		for ticks := time.Tick(reselectionInterval); ctx.Err() == nil; {
-			select {
-			case <-ctx.Done():
-			case <-ticks:
-				if isMeshIncomplete.Load() && hasBetterReflector(ctx, w.reflectors, index) {
-					cancel(errBetterReflector)
-				}
-			}
-		}
-	}()
+	incompleteEvents := make(chan struct{}, 1)
+	go func() { cancel(selector.waitForBetterReflector(ctx, index, incompleteEvents)) }()
 	request, isFirstEvent := api.WatchRequest{VNI: w.options.VNI, Cursor: w.cursor, ShouldList: w.cursor == ""}, true
 	err = w.reflectors[index].StreamAddresses(ctx, request, func(event *api.WatchEvent) error {
 		if isFirstEvent && request.ShouldList {
@@ -121,7 +116,9 @@ func (w *watcher) followReflector(ctx context.Context) error {
 		isFirstEvent = false
 		switch event.Kind {
 		case api.EventProgress:
-			isMeshIncomplete.Store(event.IsMeshIncomplete)
+			if getIncompleteCause(event) != nil && len(incompleteEvents) == 0 {
+				incompleteEvents <- struct{}{}
+			}
 			return w.applyProgress(event)
 		case api.EventRecord, api.EventChange, api.EventRemoval:
 			if event.AddressState != nil {
@@ -144,13 +141,28 @@ func (w *watcher) applyProgress(event *api.WatchEvent) error {
 	if w.cursor = event.Cursor; endsListing {
 		w.table.endListing()
 	}
-	if !event.IsMeshIncomplete {
-		if err := w.table.setWatermark(event.Watermark); err != nil {
-			return err
+	if err := w.table.setWatermark(event.Watermark); err != nil {
+		return err
+	}
+	if endsListing {
+		if w.incompleteCause = nil; w.options.OnSynchronized != nil {
+			w.options.OnSynchronized(w.index)
 		}
 	}
-	if endsListing && w.options.OnSynchronized != nil {
-		w.options.OnSynchronized(w.index)
+	if cause := getIncompleteCause(event); !errors.Is(cause, w.incompleteCause) && w.options.OnIncomplete != nil {
+		w.incompleteCause = cause
+		w.options.OnIncomplete(w.index, cause)
+	}
+	return nil
+}
+
+// getIncompleteCause returns nil if the reflector of progress has every change.
+func getIncompleteCause(progress *api.WatchEvent) error {
+	switch {
+	case progress.IsQuarantined:
+		return errQuarantined
+	case progress.IsMeshIncomplete:
+		return errMeshIncomplete
 	}
 	return nil
 }
@@ -189,47 +201,4 @@ func (reader timedReader) Read(buffer []byte) (int, error) {
 	reader.timer.Reset(watchIdleTimeout)
 	defer reader.timer.Stop()
 	return reader.Reader.Read(buffer)
-}
-
-func hasBetterReflector(ctx context.Context, reflectors []*Client, present int) bool {
-	best, err := selectReflector(ctx, reflectors, present)
-	return err == nil && best != present
-}
-
-// selectReflector returns the index of the serving reflector that reaches the most switches. Among equals it is preferred, or else the fastest.
-func selectReflector(ctx context.Context, reflectors []*Client, preferred int) (int, error) {
-	type answer struct {
-		index  int
-		status api.Status
-		err    error
-	}
-	ctx, cancel := context.WithTimeout(ctx, watchIdleTimeout)
-	defer cancel()
-	answers := make(chan answer, len(reflectors))
-	for index, reflector := range reflectors {
-		go func() {
-			status, err := reflector.GetStatus(ctx)
-			answers <- answer{index, status, err}
-		}()
-	}
-	best, bestCount := -1, -1
-	var firstErr error
-	for range reflectors {
-		next := <-answers
-		switch {
-		case next.err != nil:
-			firstErr = cmp.Or(firstErr, next.err)
-		case next.status.Role != api.RoleReflector || !next.status.IsServing:
-			firstErr = cmp.Or(firstErr, fmt.Errorf("%s %s is not a serving reflector", next.status.Role, next.status.Name))
-		default:
-			time.AfterFunc(selectionDelay, cancel)
-			if count := next.status.CountReachableSwitches(); count > bestCount || count == bestCount && next.index == preferred {
-				best, bestCount = next.index, count
-			}
-		}
-	}
-	if best < 0 {
-		return 0, fmt.Errorf("no reflector is serving: %w", firstErr)
-	}
-	return best, nil
 }

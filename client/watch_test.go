@@ -3,10 +3,12 @@ package client
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
@@ -64,5 +66,51 @@ func TestWatchResumesAtCursorAndIgnoresOlderListing(t *testing.T) {
 	})
 	if expected := []fabric.RackID{1, 2, 3, 5, lastRack}; !errors.Is(err, errFinished) || !slices.Equal(racks, expected) {
 		t.Errorf("the racks are %v with the error %v, expected %v", racks, err, expected)
+	}
+}
+
+// startWatchedNode returns a reflector whose status takes statusDelay, and whose stream has events and then stays open.
+func startWatchedNode(t *testing.T, status api.Status, statusDelay time.Duration, events ...api.WatchEvent) *Client {
+	node := startMockNode(t)
+	status.Role, status.IsServing = api.RoleReflector, true
+	handleOperation(node, api.GetStatus, func(api.Empty) (api.Status, error) {
+		time.Sleep(statusDelay)
+		return status, nil
+	})
+	node.HandleFunc(string(api.WatchAddresses), func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		for _, event := range events {
+			_ = json.NewEncoder(writer).Encode(event) // The client may have finished.
+		}
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	})
+	return node.client
+}
+
+func TestWatchReportsIncompleteReflectorAndMovesToDistantOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		status   api.Status
+		progress api.WatchEvent
+	}{
+		"cut off":    {api.Status{Detail: []byte(`{"reachable_switches": 1}`)}, api.WatchEvent{IsMeshIncomplete: true}},
+		"quarantine": {api.Status{Detail: []byte(`{"reachable_switches": 2}`), Reasons: api.Reasons{{Kind: api.ReasonSegmentQuarantined, VNI: 100}}}, api.WatchEvent{IsQuarantined: true}},
+	} {
+		test.progress.Kind, test.progress.Cursor = api.EventProgress, "near"
+		near := startWatchedNode(t, test.status, 0, test.progress)
+		distant := startWatchedNode(t, api.Status{Detail: []byte(`{"reachable_switches": 2}`)}, 3*selectionDelay, newEvent(api.EventRecord, 1, 1, 1))
+		errFinished, isReported := errors.New("finished"), false
+		err := Watch(t.Context(), []*Client{near, distant}, WatchOptions{
+			OnIncomplete: func(index int, cause error) { isReported = index == 0 && cause != nil },
+			OnError: func(err error) error {
+				if errors.Is(err, errWatchIdle) {
+					return err
+				}
+				return nil
+			},
+		}, func(api.AddressState) error { return errFinished })
+		if !errors.Is(err, errFinished) || !isReported {
+			t.Errorf("%s: the error is %v, and the report %t; expected a report, and then the record of the distant reflector", name, err, isReported)
+		}
 	}
 }

@@ -19,6 +19,8 @@ type watchTable struct {
 	// listingID numbers the listings. isSilent suppresses the records of the present one.
 	listingID uint32
 	isSilent  bool
+	// hasListed means that some listing has ended.
+	hasListed bool
 	// watermark is that of the present reflector, or zero while it may lack records of another.
 	watermark fabric.Timestamp
 	// collectedAt is the watermark of the last collection of tombstones.
@@ -44,15 +46,16 @@ func (entry watchEntry) getState(key fabric.Key) api.AddressState {
 	}}
 }
 
-// beginListing precedes the events of a stream that lists the table. Only the first can be silent: a later one may have changes.
+// beginListing precedes the events of a stream that lists the table. It can be silent until one has ended: a later one may have changes.
 func (table *watchTable) beginListing(isFirstSilent bool) {
-	table.isSilent = isFirstSilent && table.listingID == 0
+	table.isSilent = isFirstSilent && !table.hasListed
 	table.listingID, table.watermark = table.listingID+1, 0
 	table.unconfirmed = map[fabric.Key]*api.AddressState{}
 }
 
 // endListing follows the last record. Absence is no withdrawal, because the reflector may not have received the record yet.
 func (table *watchTable) endListing() {
+	table.hasListed = true
 	for key, entry := range table.entries {
 		if entry.listingID != table.listingID {
 			table.unconfirmed[key] = nil

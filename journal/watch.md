@@ -20,7 +20,7 @@ An expiry is one entry, and each stream then scans for that rack in steps. Listi
 
 The listing is part of the stream, in steps between which the changes are sent. A separate list call would race with the stream: an expiry changes the effect of a record but not its version, so the client could not order the two.
 
-Absence from a listing is no withdrawal, because the reflector may lag. The client keeps such a record until the reflector's watermark has passed it, with a complete mesh.
+Absence from a listing is no withdrawal, because the reflector may lag. The client keeps such a record until the reflector's watermark has passed it, with a complete mesh [or a verified table](bugs/watch-keeps-deleted-address.md).
 The same rule lets a collected address return with a lower sequence number.
 
 A reflector that is cut off from the others still answers, so a watcher on it would silently miss changes. Its progress events say that the mesh is incomplete, and the watcher then compares the numbers of reachable switches.

@@ -192,12 +192,13 @@ func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []api.
 	return racks
 }
 
-// CheckComplete returns an error that wraps node.ErrNotReady until the reflector has recovered.
-func (r *Reflector) CheckComplete(fabric.VNI) error {
+// CheckComplete returns an error that wraps node.ErrNotReady until the reflector has recovered, and while it quarantines
+// vni, or with zero any tenant segment.
+func (r *Reflector) CheckComplete(vni fabric.VNI) error {
 	if !r.recovery.isServing {
 		return fmt.Errorf("%w: the reflector is catching up", node.ErrNotReady)
 	}
-	return nil
+	return r.checkQuarantine(vni)
 }
 
 // GetAddress returns the record of key in GetAddressView, which may be a tombstone.

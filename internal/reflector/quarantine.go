@@ -1,9 +1,27 @@
 package reflector
 
 import (
+	"errors"
+	"fmt"
+
 	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/replication/replica"
 )
+
+// ErrQuarantined is the cause of an incomplete table that no recovery ends.
+var ErrQuarantined = errors.New("quarantined after repeated crashes")
+
+// checkQuarantine is that part of CheckComplete.
+func (r *Reflector) checkQuarantine(vni fabric.VNI) error {
+	for _, segment := range r.server.ListQuarantined() {
+		if vni == 0 || vni == segment.VNI {
+			return fmt.Errorf("%w: VNI %d is %w", node.ErrNotReady, segment.VNI, ErrQuarantined)
+		}
+	}
+	return nil
+}
 
 // SetCrashes precedes the first input. It quarantines the tenant segments in which earlier processes have crashed twice.
 func (r *Reflector) SetCrashes(crashes []replica.Input) {

@@ -17,3 +17,9 @@ func (r *Reflector) SetTableObserver(observer TableObserver) { r.addresses.obser
 
 // IsMeshComplete reports whether the reflector reaches every other one.
 func (r *Reflector) IsMeshComplete() bool { return r.feed.isMeshComplete() }
+
+// IsVerified reports whether the table has had every record from before its watermark, whichever reflectors it reaches now.
+func (r *Reflector) IsVerified() bool {
+	retention := r.server.GetRetention()
+	return retention.VerifiedAt > retention.Watermark
+}

@@ -56,6 +56,13 @@ func watchAddresses(command *cobra.Command, reflectors []*operator.Node, setting
 		hasStarted, isInterrupted = true, false
 		command.PrintErrln("watching", reflectors[index].Name)
 	}
+	settings.OnIncomplete = func(index int, cause error) {
+		if cause == nil {
+			command.PrintErrln("synchronized again with", reflectors[index].Name)
+		} else {
+			command.PrintErrf("not synchronized with the fabric through %s: %v\n", reflectors[index].Name, cause)
+		}
+	}
 	settings.OnError = func(err error) error {
 		if !hasStarted && time.Since(startedAt) > startTimeout {
 			return err

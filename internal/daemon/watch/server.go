@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -26,6 +27,7 @@ type Source interface {
 	GetAddressView() fabric.AddressView
 	CheckComplete(vni fabric.VNI) error
 	IsMeshComplete() bool
+	IsVerified() bool
 	SetTableObserver(observer reflector.TableObserver)
 }
 
@@ -111,16 +113,23 @@ func (server *Server) ServeStream(ctx context.Context, request api.WatchRequest,
 	return err
 }
 
-// readSource calls read on the event loop, unless the reflector's table is incomplete.
+// readSource calls read on the event loop, unless the reflector recovers. A quarantine is only reported, because every reflector
+// may have it, and it must not end the watch of other tenant segments.
 func (s *stream) readSource(read func()) (err error) {
 	s.server.loopMutex.Lock()
 	defer s.server.loopMutex.Unlock()
 	source := s.server.source
 	stopErr := s.server.runOnLoop(func(fabric.Instant) {
-		if err = source.CheckComplete(0); err == nil {
-			s.progress = api.WatchEvent{Kind: api.EventProgress, Watermark: source.GetAddressView().Watermark, IsMeshIncomplete: !source.IsMeshComplete()}
-			read()
+		incompleteErr := source.CheckComplete(s.vni)
+		if incompleteErr != nil && !errors.Is(incompleteErr, reflector.ErrQuarantined) {
+			err = incompleteErr
+			return
 		}
+		s.progress = api.WatchEvent{Kind: api.EventProgress, IsMeshIncomplete: !source.IsMeshComplete(), IsQuarantined: incompleteErr != nil}
+		if !s.progress.IsMeshIncomplete || source.IsVerified() {
+			s.progress.Watermark = source.GetAddressView().Watermark
+		}
+		read()
 	})
 	s.checkedAt = time.Now()
 	return cmp.Or(stopErr, err)

@@ -72,6 +72,7 @@ func (fake *fakeReflector) VisitSegments(visit func(fabric.VNI, node.SegmentStat
 func (fake *fakeReflector) GetTable(vni fabric.VNI) *table.Segment { return fake.segments[vni] }
 func (fake *fakeReflector) GetAddressView() fabric.AddressView     { return fake.view }
 func (fake *fakeReflector) IsMeshComplete() bool                   { return !fake.isCutOff }
+func (fake *fakeReflector) IsVerified() bool                       { return !fake.isCutOff }
 func (fake *fakeReflector) SetTableObserver(observer reflector.TableObserver) {
 	fake.observer = observer
 }
