@@ -50,11 +50,18 @@ type PortStatus struct {
 	ForeignMAC fabric.MAC `json:"foreign_mac,omitempty"`
 }
 
+// GuestProbeRequest names the guest for ProbeGuest.
+type GuestProbeRequest struct {
+	VMName
+	// IP is the address that the guest must answer for. Without it, each known IP is probed, and any frame is an answer.
+	IP fabric.IP `json:"ip,omitzero"`
+}
+
 // GuestProbeResult answers ProbeGuest.
 type GuestProbeResult struct {
 	// IsProbed is false if the VM has no device or is not active, or no IP of it is known.
 	IsProbed bool `json:"probed"`
-	// IsAnswered means that the guest has sent a permitted frame since.
+	// IsAnswered means that the guest has sent a permitted frame since, from the IP of the request if that has one.
 	IsAnswered bool `json:"answered"`
 	// ForeignMAC is that of PortStatus.
 	ForeignMAC fabric.MAC `json:"foreign_mac,omitempty"`
@@ -111,8 +118,8 @@ type TenantTraffic struct {
 const (
 	// ListPorts is ListVMs with VMStatus.Port, which changes with each frame.
 	ListPorts Operation[VMFilter, []VMStatus] = "/v1/vm/ports"
-	// ProbeGuest sends ARP or a neighbor solicitation to the guest alone, and waits up to 400 ms for any frame.
-	ProbeGuest Operation[VMName, GuestProbeResult] = "/v1/vm/probe"
+	// ProbeGuest sends ARP or a neighbor solicitation to the guest alone, and waits up to 400 ms for its answer.
+	ProbeGuest Operation[GuestProbeRequest, GuestProbeResult] = "/v1/vm/probe"
 	// ProbeSize makes a switch exchange datagrams of one size with a rack or another switch, for up to 500 ms.
 	ProbeSize Operation[SizeProbeRequest, SizeProbeResult] = "/v1/probe-size"
 	// GetTraffic returns the counters of a rack process.

@@ -59,7 +59,9 @@ type Duplicate struct {
 type TraceStep struct {
 	// Delivered lists the racks that get the frame.
 	Delivered []fabric.RackID `json:"delivered,omitempty"`
-	Tunneled  []TracedCopy    `json:"tunneled,omitempty"`
+	// Receiver is the destination of the delivered frame, which routing has selected.
+	Receiver fabric.Key   `json:"receiver,omitzero"`
+	Tunneled []TracedCopy `json:"tunneled,omitempty"`
 	// Drops holds the name of each DropReason, or no_forwarder for a rack that misses a broadcast.
 	Drops []string `json:"drops,omitempty"`
 	// IsHeld means that the packet has no path, and would wait while the switch searches for one.

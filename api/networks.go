@@ -82,11 +82,12 @@ type NetworkFilter struct {
 // RouteFilter selects routes.
 type RouteFilter struct {
 	NetworkFilter
-	// IP selects the longest prefix of each network that contains it.
+	// IP selects the routes of each network that its packets take: those without a Fault of the longest prefix that has any.
 	IP netip.Addr `json:"ip,omitzero"`
-	// Type and MAC select those fields of Route.
-	Type RouteType  `json:"type,omitempty"`
-	MAC  fabric.MAC `json:"mac,omitzero"`
+	// Type, MAC and Rack select those fields of Route.
+	Type RouteType     `json:"type,omitempty"`
+	MAC  fabric.MAC    `json:"mac,omitzero"`
+	Rack fabric.RackID `json:"rack,omitzero"`
 }
 
 // RouteType tells where the packets of a Route go.
@@ -115,7 +116,19 @@ type Route struct {
 	VTEP fabric.RouterID `json:"vtep,omitzero"`
 	// GatewayIP is the host that gets the packets instead of VTEP.
 	GatewayIP netip.Addr `json:"gateway_ip,omitzero"`
+	// Fault is why the switches prefer any other route to this RouteVM.
+	Fault RouteFault `json:"fault,omitempty"`
 }
+
+// RouteFault is why a route is not in use.
+type RouteFault string
+
+const (
+	// RouteVMAbsent means that the VM's address is not in the rack that has declared the prefix.
+	RouteVMAbsent RouteFault = "vm_absent"
+	// RouteRackUnreachable means that no switch has a link to the VM's rack. The route is the last resort.
+	RouteRackUnreachable RouteFault = "rack_unreachable"
+)
 
 // The operations on networks. A reflector takes the changes. Each returns once it is durable, and can be repeated.
 const (

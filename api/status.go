@@ -79,6 +79,8 @@ type Link struct {
 	State          string          `json:"state"`
 	HasCarrier     bool            `json:"carrier"`
 	RemoteBFDState string          `json:"remote_bfd"`
+	// LacksReflector means that the switch has said that no reflector serves it, so it accepts no address.
+	LacksReflector bool `json:"lacks_reflector,omitempty"`
 }
 
 // RackFilter selects racks. An empty list selects all.

@@ -38,6 +38,11 @@ type VM struct {
 	IsMigration bool `json:"migration,omitempty"`
 	// IsInactive leaves the address where it is until ActivateVM or the guest's first RARP.
 	IsInactive bool `json:"inactive,omitempty"`
+	// IsIncoming marks an inactive port on which only the arriving guest can send. It takes the settings of the port that has its
+	// address instead of the request's, and any frame activates it.
+	IsIncoming bool `json:"incoming,omitempty"`
+	// EndsWithDevice makes the rack process detach the VM once its device is gone, instead of keeping it as failed.
+	EndsWithDevice bool `json:"ends_with_device,omitempty"`
 }
 
 // GetName returns what identifies vm.

@@ -181,7 +181,7 @@ func (agent *Agent) detachVM(request api.DetachRequest) (api.VM, error) {
 	// An attach of the response would reserve a learned MAC.
 	listed, _ := vm.SplitMACs()
 	vm.SetMACs(listed, nil)
-	if vm.IsMigration, vm.IsInactive, vm.Sequence = false, false, 0; isOffered {
+	if vm.IsMigration, vm.IsInactive, vm.IsIncoming, vm.Sequence = false, false, false, 0; isOffered {
 		return vm, agent.deleteOfferedVM(&snapshot, request.ShouldReturnToHost)
 	}
 	device, err := agent.removeVM(&snapshot, newDeletion(saved))
@@ -232,6 +232,7 @@ func (agent *Agent) describeVM(status *rack.VMStatus) api.VMStatus {
 	if attached := agent.attachments[result.GetName()]; attached != nil {
 		result.TAP, result.Interface, result.Namespace = attached.origin.TAP, attached.origin.Interface, attached.origin.Namespace
 		result.Policy, result.PortName = attached.origin.Policy, attached.origin.PortName
+		result.IsIncoming, result.EndsWithDevice = attached.origin.IsIncoming && result.IsInactive, attached.origin.EndsWithDevice
 		result.Cause = cmp.Or(attached.failure, result.Cause)
 		if attached.standby != nil {
 			result.NextDevice = new(attached.standby.Device)

@@ -39,6 +39,8 @@ func validateVM(vm *api.VM) error {
 		return api.Errorf(api.CodeInvalid, "interface needs mac, the address of the guest")
 	case !hasDevice && (vm.Namespace != "" || len(vm.MACs) > 0):
 		return api.Errorf(api.CodeInvalid, "netns and macs apply only with tap or interface")
+	case !hasDevice && (vm.IsIncoming || vm.EndsWithDevice):
+		return api.Errorf(api.CodeInvalid, "incoming and ends_with_device apply only with tap or interface")
 	case !hasDevice && vm.EgressRate != 0:
 		return api.Errorf(api.CodeInvalid, "an egress rate applies only with tap or interface")
 	case !hasDevice && (vm.MAC == 0 || vm.IP == 0):
@@ -74,6 +76,13 @@ func (agent attacher) attachVM(ctx context.Context, vm api.VM) (api.VM, error) {
 	// A VM that an older build has saved with such an IP is still restored.
 	if vm.IP.Addr().IsMulticast() || vm.IP == math.MaxUint32 {
 		return vm, api.Errorf(api.CodeInvalid, "ip is %v, expected a unicast address", vm.IP)
+	}
+	if vm.IsIncoming && (!vm.IsInactive || vm.MAC == 0) {
+		return vm, api.Errorf(api.CodeInvalid, "incoming needs inactive and mac")
+	} else if vm.IsIncoming {
+		if err := agent.copySourceSettings(ctx, &vm); err != nil {
+			return vm, err
+		}
 	}
 	request := attachRequest{VM: vm}
 	if hasDevice(&vm) {
@@ -244,7 +253,8 @@ func compareRequest(previous *vmSnapshot, request *attachRequest) (isRepeat bool
 }
 
 func hasSameSettings(left, right *api.VM) bool {
-	return left.IP == right.IP && left.PortName == right.PortName && left.IsManaged == right.IsManaged && hasListedMACs(left, right) && hasListedMACs(right, left) &&
+	return left.IP == right.IP && left.PortName == right.PortName && left.IsManaged == right.IsManaged && left.EndsWithDevice == right.EndsWithDevice &&
+		hasListedMACs(left, right) && hasListedMACs(right, left) &&
 		api.IsEqualPolicy(&left.Policy, &right.Policy) && getLocation(left) == getLocation(right)
 }
 

@@ -246,7 +246,9 @@ func (agent *Agent) unwatchDevice(attached *attachment) {
 func (agent *Agent) handleFrame(now, sentAfter fabric.Instant, attached *attachment, frame []byte) rack.AdmittedFlow {
 	name := attached.origin.GetName()
 	if attached.heldFrames == nil {
-		if attached.origin.State != api.VMInactive || !agent.host.IsActivatingFrame(name.Rack, name.GetKey(), frame) {
+		if rarp := agent.getMissingRARP(attached, frame); rarp != nil {
+			attached.heldFrames = []heldFrame{{sentAfter, rarp}}
+		} else if attached.origin.State != api.VMInactive || !agent.host.IsActivatingFrame(name.Rack, name.GetKey(), frame) {
 			return agent.host.HandlePortFrame(now, sentAfter, name.Rack, name.GetKey(), frame)
 		}
 		go agent.activateByFrame(attached)
@@ -328,7 +330,7 @@ func (agent *Agent) verifyDevice(attached *attachment, hasFailed bool) (isIntact
 	return false
 }
 
-// watchVMs checks the devices, and ends the deletions that a switch has answered.
+// watchVMs checks the devices, keeps the sources of incoming VMs informed, and ends the deletions that a switch has answered.
 func (agent *Agent) watchVMs(ctx context.Context) {
 	ticker := time.NewTicker(interfaceCheckInterval)
 	defer ticker.Stop()
@@ -346,6 +348,9 @@ func (agent *Agent) watchVMs(ctx context.Context) {
 				if hasDevice(&attached.origin.VM) {
 					failures[attached] = attached.failure != ""
 				}
+				if agent.isAwaited(attached) {
+					agent.host.Migrator.RequestSettings(now, attached.origin.Rack, attached.origin.GetName().GetKey())
+				}
 			}
 			return failures, nil
 		})
@@ -353,6 +358,7 @@ func (agent *Agent) watchVMs(ctx context.Context) {
 			if ctx.Err() == nil {
 				unlock := agent.locks.lockVM(attached.origin.GetName())
 				agent.verifyDevice(attached, hasFailed)
+				agent.detachWithDevice(attached)
 				unlock()
 			}
 		}

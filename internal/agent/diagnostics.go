@@ -94,14 +94,15 @@ func markDownPorts(devices Devices, list []api.VMStatus) {
 }
 
 // probeGuest serves api.ProbeGuest.
-func (agent diagnostics) probeGuest(ctx context.Context, name api.VMName) (result api.GuestProbeResult, err error) {
-	ports := rack.Diagnostics{Host: agent.host}
+func (agent diagnostics) probeGuest(ctx context.Context, request api.GuestProbeRequest) (result api.GuestProbeResult, err error) {
+	name, ports := request.VMName, rack.Diagnostics{Host: agent.host}
 	var initial *api.PortStatus
+	var startedAt fabric.Instant
 	for round := 0; err == nil && !result.IsAnswered && round < guestProbeCount; round++ {
 		result.IsProbed, err = callOnLoop(agent.loop, func(now fabric.Instant) (bool, error) {
-			initial = cmp.Or(initial, ports.GetPortStatus(now, name))
+			initial, startedAt = cmp.Or(initial, ports.GetPortStatus(now, name)), cmp.Or(startedAt, now)
 			_, err := agent.host.GetVM(name.Rack, name.GetKey())
-			return ports.ProbeGuest(now, name), err
+			return ports.ProbeGuest(now, request), err
 		})
 		if err != nil || !result.IsProbed {
 			result.ForeignMAC = cmp.Or(initial, &api.PortStatus{}).ForeignMAC
@@ -109,7 +110,7 @@ func (agent diagnostics) probeGuest(ctx context.Context, name api.VMName) (resul
 		}
 		err = agent.pollLoop(ctx, time.Now().Add(guestProbeInterval), func(now fabric.Instant) (bool, error) {
 			if port := ports.GetPortStatus(now, name); port != nil {
-				result.IsAnswered, result.ForeignMAC = port.FramesSent != initial.FramesSent, port.ForeignMAC
+				result.IsAnswered, result.ForeignMAC = ports.GetAnswerTime(request) >= startedAt, port.ForeignMAC
 			}
 			return result.IsAnswered, nil
 		})

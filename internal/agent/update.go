@@ -18,13 +18,9 @@ func (agent *Agent) UpdateVM(_ context.Context, request api.UpdateRequest) (api.
 		return api.VM{}, err
 	}
 	saved := snapshot.saved
-	switch {
-	case snapshot.attached == nil && !snapshot.isConfigured:
+	if snapshot.attached == nil && !snapshot.isConfigured {
 		// It is a further MAC of a port.
 		return api.VM{}, wrapVMError(name, rack.ErrUnknownVM)
-	case saved.TargetRack != fabric.NoRack && !slices.Contains(request.UpdatedRacks, saved.TargetRack):
-		// The guest would otherwise get its former settings back when it arrives.
-		return api.VM{}, wrapVMError(name, api.Errorf(api.CodeWrongState, "its migration to rack %d is prepared, so update it there too: use --inventory or --to-admin, or updated_racks in the API", saved.TargetRack))
 	}
 	applyUpdate(&saved, &request)
 	if err := validateVM(&saved.VM); err != nil {
@@ -32,11 +28,18 @@ func (agent *Agent) UpdateVM(_ context.Context, request api.UpdateRequest) (api.
 	}
 	settings := newArrival(&saved.VM)
 	if _, err := callOnLoop(agent.loop, func(now fabric.Instant) (api.Empty, error) {
-		return api.Empty{}, agent.host.ValidateArrival(now, &settings)
+		if err := agent.host.ValidateArrival(now, &settings); err != nil {
+			return api.Empty{}, wrapVMError(name, api.WithCode(api.CodeInvalid, err))
+		}
+		return api.Empty{}, agent.checkSettingsReader(now, name, request.UpdatedRacks)
 	}); err != nil {
-		return api.VM{}, wrapVMError(name, api.WithCode(api.CodeInvalid, err))
+		return api.VM{}, err
 	}
 	return saved.VM, agent.saveAndApply(name, &saved, func(now fabric.Instant) error {
+		// A rack may have read the settings during the save.
+		if err := agent.checkSettingsReader(now, name, request.UpdatedRacks); err != nil {
+			return err
+		}
 		if err := agent.host.UpdatePort(now, name.Rack, &settings); err != nil {
 			return err
 		}

@@ -18,18 +18,6 @@ import (
 // The polling interval of a change is a quarter of its age, within these bounds.
 const minNetworkPollInterval, maxNetworkPollInterval = 250 * time.Microsecond, 50 * time.Millisecond
 
-// handleNetworkQueries serves the reading operations of a switch or reflector.
-func (process *process) handleNetworkQueries(machine router) {
-	admin.Handle(process.admin, api.ListNetworks, func(ctx context.Context, filter api.NetworkFilter) (networks []api.Network, err error) {
-		err = process.readCompleteTable(ctx, machine, 0, func() { networks = machine.GetNetworks().DescribeNetworks(filter) })
-		return networks, err
-	})
-	admin.Handle(process.admin, api.ListRoutes, func(ctx context.Context, filter api.RouteFilter) (routes []api.Route, err error) {
-		err = process.readCompleteTable(ctx, machine, 0, func() { routes = machine.GetNetworks().DescribeRoutes(filter) })
-		return routes, err
-	})
-}
-
 func (process *process) handleNetworkChanges(machine *reflector.Reflector) {
 	admin.Handle(process.admin, api.CreateNetwork, func(ctx context.Context, request api.CreateNetworkRequest) (api.Network, error) {
 		return process.changeNetwork(ctx, machine, request.Name, request.IsForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {

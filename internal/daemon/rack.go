@@ -94,7 +94,7 @@ func (process *process) handleRackQueries(host *rack.Host) {
 		for _, link := range host.GetLinks() {
 			links = append(links, api.Link{
 				Rack: link.Rack, Switch: link.Switch, State: link.State.String(),
-				HasCarrier: link.HasCarrier, RemoteBFDState: link.RemoteBFDState.String(),
+				HasCarrier: link.HasCarrier, RemoteBFDState: link.RemoteBFDState.String(), LacksReflector: link.LacksReflector,
 			})
 		}
 		return links

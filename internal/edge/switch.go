@@ -104,7 +104,7 @@ func isFromLink(p *packet.Packet) bool {
 		packet.KindIdleQuery, packet.KindMigration, packet.KindRouting:
 		return true
 	default:
-		return (p.Kind == packet.KindPathReply || p.Kind == packet.KindNack) && p.Sender == 0
+		return (p.Kind == packet.KindPathReply || p.Kind == packet.KindNack || p.Kind == packet.KindSettings) && p.Sender == 0
 	}
 }
 
@@ -135,6 +135,8 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 		s.learner.ReceiveIdleReply(now, l, p)
 	case p.Kind == packet.KindMigration:
 		s.forwarder.ReceiveMigration(now, l, p)
+	case p.Kind == packet.KindSettings:
+		s.forwarder.ReceiveLinkSettings(now, l, p)
 	case p.Kind == packet.KindNack:
 		s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
 	case p.Kind == packet.KindAnnouncements:
@@ -182,6 +184,8 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		if p.CopyID.Switch == s.device.Config.RouterID {
 			s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
 		}
+	case packet.KindSettings:
+		s.forwarder.DeliverSettings(p)
 	case packet.KindRouteRelay:
 		s.learner.Siblings.ReceiveRelayedRoutes(now, sender, p)
 	case packet.KindProbeRelay:

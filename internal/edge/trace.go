@@ -33,6 +33,7 @@ func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payl
 	case err != nil || !p.Kind.HasFrame():
 	case p.Kind == packet.KindLinkFrame:
 		network.step.Delivered = append(network.step.Delivered, p.Rack)
+		network.step.Receiver = fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}
 		if p.Stamp != 0 {
 			network.Network.Send(channel, to, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkProbe, Rack: p.Rack, Stamp: p.Stamp}))
 		}

@@ -15,6 +15,9 @@ import (
 // tenantTrafficRetention lets a scrape see the last frames of a tenant segment that has left a rack.
 const tenantTrafficRetention = 10 * time.Minute
 
+// answerTimeout exceeds the wait for the answer to ProbeGuest, and maxProbedIPs bounds the IPs of one port within that.
+const answerTimeout, maxProbedIPs = time.Second, 256
+
 // portTraffic is what an operator sees of a port.
 type portTraffic struct {
 	api.Traffic
@@ -22,12 +25,26 @@ type portTraffic struct {
 	lastFrameAt      fabric.Instant
 	// foreignMAC is that of api.PortStatus.
 	foreignMAC fabric.MAC
+	// probedIPs has the time of the last frame from each IP that ProbeGuest has probed, until probedUntil.
+	probedIPs   map[fabric.IP]fabric.Instant
+	probedUntil fabric.Instant
 }
 
 // recordSent follows each frame that the port's policy permits.
 func (traffic *portTraffic) recordSent(now fabric.Instant, frame []byte) {
 	traffic.CountSent(len(frame))
-	traffic.lastFrameAt, traffic.foreignMAC = now, 0
+	if traffic.lastFrameAt, traffic.foreignMAC = now, 0; now < traffic.probedUntil {
+		traffic.recordAnswer(now, frame)
+	}
+}
+
+func (traffic *portTraffic) recordAnswer(now fabric.Instant, frame []byte) {
+	sender, _ := packet.DecodeSender(frame)
+	for _, ip := range [...]fabric.IP{sender.IP, packet.GetClaimedIP(frame)} {
+		if _, isProbed := traffic.probedIPs[ip]; isProbed {
+			traffic.probedIPs[ip] = now
+		}
+	}
 }
 
 // recordDrop follows each other frame.
@@ -126,25 +143,47 @@ func (diagnostics Diagnostics) GetPortStatus(now fabric.Instant, name api.VMName
 	return status
 }
 
-// ProbeGuest makes the guest of an active port send a frame, and reports whether it knows an IP for that.
-func (diagnostics Diagnostics) ProbeGuest(now fabric.Instant, name api.VMName) (isProbed bool) {
+// ProbeGuest makes the guest of an active port send a frame, and reports whether it has an IP for that.
+func (diagnostics Diagnostics) ProbeGuest(now fabric.Instant, request api.GuestProbeRequest) (isProbed bool) {
 	host := diagnostics.Host
-	rack, port := diagnostics.findPort(name)
-	if port == nil {
+	rack, port := diagnostics.findPort(request.VMName)
+	if port == nil || rack.findOwnVM(port.key).activity != activityActive || port.backup != nil {
 		return false
 	}
-	owner := rack.findOwnVM(port.key)
-	ip := cmp.Or(port.lastIP.ToIPv4(), owner.ip)
-	if owner.activity != activityActive || port.backup != nil || ip == 0 && !port.lastIP.IsUnicast() {
-		return false
+	ips := port.listKnownIPs(rack.findOwnVM(port.key))
+	targets := port.listProbeTargets(port.key.MAC)
+	if traffic := &port.traffic; request.IP.IsUnicast() {
+		if now >= traffic.probedUntil || len(traffic.probedIPs) >= maxProbedIPs {
+			traffic.probedIPs = map[fabric.IP]fabric.Instant{}
+		}
+		if _, isKnown := traffic.probedIPs[request.IP]; !isKnown {
+			traffic.probedIPs[request.IP] = 0
+		}
+		traffic.probedUntil = now.Add(answerTimeout)
+		ips, targets = []fabric.IP{request.IP}, slices.DeleteFunc(slices.Clone(targets), func(target api.ProbeTarget) bool { return target.IP != request.IP })
 	}
-	if host.prober.probeOwner(now, port, owner); ip != 0 {
-		// A guest that has changed its MAC reads only a broadcast.
-		host.frame = packet.AppendSelfProbe(host.frame[:0], &packet.ARP{SenderMAC: packet.GetRackMAC(rack.id), TargetIP: ip}, port.key.MAC)
-		fabric.BroadcastMAC.AppendTo(host.frame[:0])
-		host.bridge.writeToPort(port, host.frame)
+	host.prober.writeTargetProbes(port, targets, true)
+	for _, ip := range ips {
+		if host.prober.writeTargetProbes(port, []api.ProbeTarget{{MAC: port.key.MAC, IP: ip}}, true); ip.ToIPv4() != 0 {
+			// A guest that has changed its MAC reads only a broadcast.
+			host.frame = packet.AppendSelfProbe(host.frame[:0], &packet.ARP{SenderMAC: packet.GetRackMAC(rack.id), TargetIP: ip.ToIPv4()}, port.key.MAC)
+			fabric.BroadcastMAC.AppendTo(host.frame[:0])
+			host.bridge.writeToPort(port, host.frame)
+		}
 	}
-	return true
+	return len(ips) > 0
+}
+
+// GetAnswerTime returns when the guest has last sent a frame that answers request, or zero.
+func (diagnostics Diagnostics) GetAnswerTime(request api.GuestProbeRequest) fabric.Instant {
+	switch _, port := diagnostics.findPort(request.VMName); {
+	case port == nil:
+		return 0
+	case request.IP.IsUnicast():
+		return port.traffic.probedIPs[request.IP]
+	default:
+		return port.traffic.lastFrameAt
+	}
 }
 
 // answerSizeProbe reports whether payload is a request of the switch at from.

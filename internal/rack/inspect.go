@@ -121,6 +121,8 @@ type LinkStatus struct {
 	HasCarrier bool             `json:"has_carrier"`
 	// RemoteBFDState is bfd.AdminDown while the switch keeps the link out of use.
 	RemoteBFDState bfd.State `json:"remote_bfd_state"`
+	// LacksReflector is that of api.Link.
+	LacksReflector bool `json:"lacks_reflector,omitempty"`
 }
 
 // GetLinks returns every link, in the order of the configuration.
@@ -133,6 +135,7 @@ func (host *Host) GetLinks() []LinkStatus {
 			links = append(links, LinkStatus{
 				Rack: rack.id, Switch: link.peer.RouterID, State: link.getState(),
 				HasCarrier: link.hasCarrier, RemoteBFDState: link.session.GetRemoteState(),
+				LacksReflector: slices.Contains([]preference{preferenceWithoutReflector, preferenceMinorityWithoutReflector, preferenceIsolatedWithoutReflector}, link.getPreference()),
 			})
 		}
 	}

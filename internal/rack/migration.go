@@ -59,6 +59,7 @@ type migrationTable struct {
 	candidates map[fabric.Key]admission
 	// locations holds the answers to QueryLocation, or nil for one that is awaited.
 	locations map[fabric.Key]*TableRecord
+	settings  settingsTable
 	// timers is in the order of dueAt. It also holds migrations that have ended.
 	timers []*migration
 }

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 
 	current "github.com/containernetworking/cni/pkg/types/100"
@@ -72,8 +75,29 @@ func (c *container) addVeth(hostInterface string, mac fabric.MAC, mtu int) error
 	return nil
 }
 
+// enableIPv6 undoes the setting of a runtime that disables IPv6 in its namespaces.
+func (c *container) enableIPv6() error {
+	result := make(chan error)
+	go func() {
+		// The thread ends with the goroutine, so no other runs in the namespace.
+		runtime.LockOSThread()
+		path, err := filepath.Join("/proc/sys/net/ipv6/conf", c.interfaceName, "disable_ipv6"), netns.Set(c.namespace)
+		// /proc/sys may be read-only, so it is written only if necessary.
+		if value, _ := os.ReadFile(path); err == nil && string(value) != "0\n" {
+			err = os.WriteFile(path, []byte("0"), 0)
+		}
+		result <- err
+	}()
+	return <-result
+}
+
 // applyResult sets the interface up, with the addresses and routes of result.
 func (c *container) applyResult(result *current.Result) error {
+	if slices.ContainsFunc(result.IPs, func(assigned *current.IPConfig) bool { return assigned.Address.IP.To4() == nil }) {
+		if err := c.enableIPv6(); err != nil {
+			return fmt.Errorf("enable IPv6 on %s: %w", c.interfaceName, err)
+		}
+	}
 	link, err := c.handle.LinkByName(c.interfaceName)
 	if err == nil {
 		err = c.handle.LinkSetUp(link)

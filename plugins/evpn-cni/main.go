@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 )
 
 // stepTimeout bounds a command, and separately the cleanup after a failed ADD.
@@ -63,35 +65,87 @@ func (n *network) addPort(ctx context.Context, arguments *skel.CmdArgs) (err err
 		if err != nil {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stepTimeout)
 			defer cancel()
-			if cleanupErr := n.deletePort(ctx, arguments); cleanupErr != nil {
+			if cleanupErr := n.revertAddition(ctx, arguments); cleanupErr != nil {
 				err = fmt.Errorf("%w; the cleanup has failed too: %w", err, cleanupErr)
 			}
 		}
 	}()
-	result, err := n.allocateIPs(ctx, arguments.StdinData)
+	vm := api.VM{Rack: n.Rack, VNI: n.VNI, PortName: name, MAC: mac, Interface: hostInterface, IsManaged: true, EndsWithDevice: true}
+	result, err := n.attachPort(ctx, &vm, container, arguments.StdinData)
 	if err != nil {
-		return err
-	}
-	result.Interfaces = []*current.Interface{{Name: hostInterface, Mtu: n.MTU}, {Name: arguments.IfName, Mac: mac.String(), Mtu: n.MTU, Sandbox: arguments.Netns}}
-	vm := api.VM{Rack: n.Rack, VNI: n.VNI, PortName: name, MAC: mac, Interface: hostInterface, IsManaged: true}
-	for _, assigned := range result.IPs {
-		assigned.Interface = new(1)
-		ip := fabric.IP(assigned.Address.IP.To16())
-		if vm.IP = cmp.Or(vm.IP, ip.ToIPv4()); !n.AllowsAnyIP {
-			vm.IPs = append(vm.IPs, ip)
-		}
-	}
-	// The port exists before the container's first frame, so the host's stack gets none.
-	if _, err := n.rackProcess.AttachVM(ctx, vm); err != nil {
 		return err
 	}
 	if err := container.applyResult(result); err != nil {
 		return err
 	}
-	if _, err := n.rackProcess.WaitUntilDurable(ctx, vm.GetName()); err != nil {
-		return fmt.Errorf("wait until the fabric has acknowledged %v: %w", mac, err)
+	if err := n.waitUntilDurable(ctx, &vm); err != nil {
+		return err
+	}
+	result.Interfaces = []*current.Interface{{Name: hostInterface, Mtu: n.MTU}, {Name: arguments.IfName, Mac: mac.String(), Mtu: n.MTU, Sandbox: arguments.Netns}}
+	if result, err = n.extendPreviousResult(result); err != nil {
+		return err
 	}
 	return types.PrintResult(result, n.CNIVersion)
+}
+
+// attachPort allocates the IPs of vm, and attaches it. The port exists before the container's first frame, so the host's stack gets none.
+func (n *network) attachPort(ctx context.Context, vm *api.VM, container *container, configuration []byte) (*current.Result, error) {
+	if n.leasesThroughPort() {
+		if _, err := client.CallUntilAnswered(ctx, api.AttachVM, n.rackProcess, *vm); err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(container.applyResult(&current.Result{}), n.waitUntilDurable(ctx, vm)); err != nil {
+			return nil, err
+		}
+	}
+	result, err := n.allocateIPs(ctx, configuration)
+	if err != nil {
+		return nil, err
+	}
+	for _, assigned := range result.IPs {
+		ip := fabric.IP(assigned.Address.IP.To16())
+		if vm.IP = cmp.Or(vm.IP, ip.ToIPv4()); !n.AllowsAnyIP {
+			vm.IPs = append(vm.IPs, ip)
+		}
+	}
+	if n.leasesThroughPort() {
+		_, err = client.CallUntilAnswered(ctx, api.UpdateVM, n.rackProcess, api.UpdateRequest{VMName: vm.GetName(), IPs: &vm.IPs})
+	} else {
+		_, err = client.CallUntilAnswered(ctx, api.AttachVM, n.rackProcess, *vm)
+	}
+	return result, err
+}
+
+func (n *network) waitUntilDurable(ctx context.Context, vm *api.VM) error {
+	_, err := n.rackProcess.WaitUntilDurable(ctx, vm.GetName())
+	for api.GetErrorCode(err) == "" && err != nil && ctx.Err() == nil {
+		// The rack process restarts.
+		if _, err = client.CallUntilAnswered(ctx, api.GetStatus, n.rackProcess, api.Empty{}); err != nil {
+			break
+		}
+		_, err = n.rackProcess.WaitUntilDurable(ctx, vm.GetName())
+	}
+	if err != nil {
+		return fmt.Errorf("wait until the fabric has acknowledged %v: %w", vm.MAC, err)
+	}
+	return nil
+}
+
+// extendPreviousResult appends own, whose last interface has its IPs, to the result of the chain's earlier plug-ins.
+func (n *network) extendPreviousResult(own *current.Result) (result *current.Result, err error) {
+	if result = (&current.Result{CNIVersion: own.CNIVersion}); n.PrevResult != nil {
+		if result, err = current.NewResultFromResult(n.PrevResult); err != nil {
+			return nil, err
+		}
+	}
+	result.Interfaces = append(result.Interfaces, own.Interfaces...)
+	for _, assigned := range own.IPs {
+		assigned.Interface = new(len(result.Interfaces) - 1)
+	}
+	if result.IPs, result.Routes = append(result.IPs, own.IPs...), append(result.Routes, own.Routes...); !own.DNS.IsEmpty() {
+		result.DNS = own.DNS
+	}
+	return result, nil
 }
 
 func (n *network) allocateIPs(ctx context.Context, configuration []byte) (*current.Result, error) {
@@ -109,16 +163,43 @@ func (n *network) allocateIPs(ctx context.Context, configuration []byte) (*curre
 	return result, err
 }
 
+// revertAddition does not depend on the rack process, which detaches the port of a deleted veth before it announces anything.
+func (n *network) revertAddition(ctx context.Context, arguments *skel.CmdArgs) error {
+	name := n.getPortName(arguments.ContainerID, arguments.IfName)
+	detachCtx, cancel := context.WithTimeout(ctx, stepTimeout/4)
+	defer cancel()
+	_, _ = n.rackProcess.DetachVM(detachCtx, n.newDetachRequest(name))
+	if err := deleteVeth(getHostInterface(name)); err != nil {
+		return err
+	}
+	return n.releaseIPs(ctx, arguments)
+}
+
 // deletePort may be repeated, also after the namespace is gone. The IPs stay allocated for as long as the port may declare them.
 func (n *network) deletePort(ctx context.Context, arguments *skel.CmdArgs) error {
-	if err := n.detachPort(ctx, n.getPortName(arguments.ContainerID, arguments.IfName)); err != nil || n.IPAM.Type == "" {
+	name := n.getPortName(arguments.ContainerID, arguments.IfName)
+	if n.leasesThroughPort() {
+		return errors.Join(n.releaseIPs(ctx, arguments), n.detachPort(ctx, name))
+	}
+	if err := n.detachPort(ctx, name); err != nil {
 		return err
+	}
+	return n.releaseIPs(ctx, arguments)
+}
+
+func (n *network) releaseIPs(ctx context.Context, arguments *skel.CmdArgs) error {
+	if n.IPAM.Type == "" {
+		return nil
 	}
 	return invoke.DelegateDel(ctx, n.IPAM.Type, arguments.StdinData, nil)
 }
 
+func (n *network) newDetachRequest(name api.PortName) api.DetachRequest {
+	return api.DetachRequest{VMName: api.VMName{Rack: n.Rack}, PortName: name, IsMissingOK: true}
+}
+
 func (n *network) detachPort(ctx context.Context, name api.PortName) error {
-	_, err := n.rackProcess.DetachVM(ctx, api.DetachRequest{VMName: api.VMName{Rack: n.Rack}, PortName: name, IsMissingOK: true})
+	_, err := client.CallUntilAnswered(ctx, api.DetachVM, n.rackProcess, n.newDetachRequest(name))
 	if api.GetErrorCode(err) == api.CodeUnknownRack {
 		err = nil
 	}
@@ -158,7 +239,7 @@ func (n *network) checkPort(ctx context.Context, arguments *skel.CmdArgs) error 
 // collectPorts detaches each port of this network that the runtime does not list.
 func (n *network) collectPorts(ctx context.Context, arguments *skel.CmdArgs) error {
 	isValid := map[api.PortName]bool{}
-	for _, attachment := range n.ValidAttachments {
+	for _, attachment := range slices.Concat(n.ValidAttachments, n.Attachments) {
 		isValid[n.getPortName(attachment.ContainerID, attachment.IfName)] = true
 	}
 	list, err := n.rackProcess.ListVMs(ctx, api.VMFilter{Rack: n.Rack})
@@ -178,9 +259,17 @@ func (n *network) checkStatus(ctx context.Context, arguments *skel.CmdArgs) erro
 	if err == nil {
 		err = status.CheckReadiness(false)
 	}
+	var links []api.Link
+	if err == nil {
+		links, err = n.rackProcess.GetLinks(ctx)
+	}
 	switch {
 	case err != nil:
 		return types.NewError(types.ErrLimitedConnectivity, "the rack process is not ready", err.Error())
+	case !slices.ContainsFunc(links, func(link api.Link) bool {
+		return link.Rack == n.Rack && link.State != fabric.LinkDown.String() && !link.LacksReflector
+	}):
+		return types.NewError(types.ErrPluginNotAvailable, fmt.Sprintf("no switch of rack %d has a reflector, so no address can be acknowledged", n.Rack), "")
 	case n.IPAM.Type == "":
 		return nil
 	}

@@ -32,6 +32,8 @@ type network struct {
 	RuntimeConfig struct {
 		MAC fabric.MAC `json:"mac"`
 	} `json:"runtimeConfig"`
+	// Attachments is ValidAttachments under its key in the published specification 1.1.0.
+	Attachments []types.GCAttachment `json:"cni.dev/attachments"`
 
 	rackProcess *client.Client
 }
@@ -51,6 +53,9 @@ func parseNetwork(configuration []byte) (*network, error) {
 	parsed.rackProcess = client.NewUnix(parsed.SocketPath)
 	return parsed, version.ParsePrevResult(&parsed.PluginConf)
 }
+
+// leasesThroughPort reports whether the IPAM sends on the container's interface.
+func (n *network) leasesThroughPort() bool { return n.IPAM.Type == "dhcp" }
 
 func (n *network) getPortPrefix() string { return "cni/" + n.Name + "/" }
 

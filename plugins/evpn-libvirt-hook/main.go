@@ -98,7 +98,7 @@ func (h *hook) getMarkerPath(guest *domain) string {
 
 // expectMigration runs at the destination. Its error refuses the migration before that has begun.
 func (h *hook) expectMigration(ctx context.Context, guest *domain) error {
-	if _, err := h.rackProcess.GetStatus(ctx); err != nil {
+	if _, err := client.CallUntilAnswered(ctx, api.GetStatus, h.rackProcess, api.Empty{}); err != nil {
 		return err
 	}
 	return os.WriteFile(h.getMarkerPath(guest), nil, 0o600)
@@ -126,7 +126,8 @@ func (h *hook) isIncoming(guest *domain) (bool, error) {
 	return bytes.Contains(commandLine, []byte("\x00-incoming\x00")), err
 }
 
-// attachPorts leaves the address of an incoming guest at its source until QEMU's RARP. After an error, libvirt stops the guest and calls release.
+// attachPorts leaves the address of an incoming guest at its source until its first frame, and gives it the source's settings.
+// After an error, libvirt stops the guest and calls release.
 func (h *hook) attachPorts(ctx context.Context, guest *domain) error {
 	vms, err := guest.listVMs(h.Rack)
 	if err != nil {
@@ -141,8 +142,8 @@ func (h *hook) attachPorts(ctx context.Context, guest *domain) error {
 		return err
 	}
 	for _, vm := range vms {
-		vm.IsInactive, vm.ReservedMACs = isIncoming, api.SelectVirtualMACs(vm.MACs)
-		if _, err := h.rackProcess.AttachVM(ctx, vm); err != nil {
+		vm.IsInactive, vm.IsIncoming, vm.EndsWithDevice, vm.ReservedMACs = isIncoming, isIncoming, true, api.SelectVirtualMACs(vm.MACs)
+		if _, err := client.CallUntilAnswered(ctx, api.AttachVM, h.rackProcess, vm); err != nil {
 			return fmt.Errorf("interface %v: %w", vm.MAC, err)
 		}
 	}
@@ -152,10 +153,10 @@ func (h *hook) attachPorts(ctx context.Context, guest *domain) error {
 // detachPorts also ends a migration. A source withdraws at most its own location, which the destination's outranks, and an inactive port nothing.
 func (h *hook) detachPorts(ctx context.Context, guest *domain) error {
 	_, markerErr := h.takeMarker(guest)
-	list, err := h.rackProcess.ListVMs(ctx, api.VMFilter{Rack: h.Rack})
+	list, err := client.CallUntilAnswered(ctx, api.ListVMs, h.rackProcess, api.VMFilter{Rack: h.Rack})
 	for _, vm := range list {
 		if strings.HasPrefix(string(vm.PortName), guest.getPortPrefix()) {
-			_, detachErr := h.rackProcess.DetachVM(ctx, api.DetachRequest{VMName: vm.GetName(), PortName: vm.PortName, IsMissingOK: true})
+			_, detachErr := client.CallUntilAnswered(ctx, api.DetachVM, h.rackProcess, api.DetachRequest{VMName: vm.GetName(), PortName: vm.PortName, IsMissingOK: true})
 			err = errors.Join(err, detachErr)
 		}
 	}

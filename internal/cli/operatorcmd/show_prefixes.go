@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
@@ -16,12 +15,12 @@ const routeTypePrefix = 5
 
 // listPrefixRoutes returns the routes of the networks that match filter, as type 5 routes.
 func listPrefixRoutes(ctx context.Context, nodeClient *client.Client, filter api.AddressFilter, network string) (entries []routeEntry, err error) {
-	routes, err := api.ListRoutes.Call(ctx, nodeClient, api.RouteFilter{NetworkFilter: api.NetworkFilter{Network: network, VNI: filter.VNI, Limit: filter.Limit}})
+	routes, err := api.ListRoutes.Call(ctx, nodeClient, api.RouteFilter{NetworkFilter: api.NetworkFilter{Network: network, VNI: filter.VNI, Limit: filter.Limit}, Rack: filter.Rack})
 	if errors.Is(err, client.ErrUnsupported) {
 		// A node of 0.3 has no networks.
 		return nil, nil
 	}
-	for _, route := range slices.DeleteFunc(routes, func(route api.Route) bool { return filter.Rack != fabric.NoRack && route.Rack != filter.Rack }) {
+	for _, route := range routes {
 		entry := routeEntry{Type: routeTypePrefix, Network: fmt.Sprintf("[5]:[0]:[%d]:[%v]", route.Prefix.Bits(), route.Prefix.Addr()), VNI: route.VNI, Route: &route}
 		if route.Type == api.RouteExternal {
 			entry.NextHops = []fabric.RouterID{route.VTEP}
@@ -36,6 +35,8 @@ func describeRoute(route *api.Route) string {
 	switch {
 	case route.Type == api.RouteSubnet:
 		return fmt.Sprint("subnet ", route.VNI)
+	case route.Fault != "":
+		return fmt.Sprintf("VM %v in rack %d, not in use: %s", route.MAC, route.Rack, route.Fault)
 	case route.Type == api.RouteVM:
 		return fmt.Sprintf("VM %v in rack %d", route.MAC, route.Rack)
 	case route.GatewayIP.IsValid():

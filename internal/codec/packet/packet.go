@@ -26,6 +26,7 @@
 //	LinkProbe       rack(4)                                                        none
 //	LinkAck         rack(4)                                                        none
 //	Routing         rack(4)                                                        entries
+//	Settings        sender(4) rack(4) source(4) target(4) requested(8) key(12)     part of the settings
 //
 // LinkFrame, ProbeRelay and Announcements may add a LastSeen to their fields, and LinkFrame and Unicast then a CopyID.
 // A Unicast may have an excluded rack(4) instead. On a link, a PathRequest
@@ -183,6 +184,7 @@ var headerSizes = [...]int{
 	KindLinkProbe:     linkHeaderSize,
 	KindLinkAck:       linkHeaderSize,
 	KindRouting:       linkHeaderSize,
+	KindSettings:      settingsHeaderSize,
 }
 
 func (kind Kind) hasStamp() bool {
@@ -272,7 +274,7 @@ type Packet struct {
 	ProbeSize int
 	// Frame aliases the payload given to Decode, and has at least EthernetHeaderSize bytes.
 	Frame []byte
-	// Body aliases the payload given to Decode. Package vrf encodes it.
+	// Body aliases the payload given to Decode. Package vrf encodes that of KindRouting, and package rack that of KindSettings.
 	Body []byte
 	// Racks holds 1 to MaxBroadcastRacks destinations.
 	Racks []fabric.RackID
@@ -324,6 +326,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 		return appendAnnouncements(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Announcements)
 	case KindRouting:
 		return append(appendUint32(buffer, packet.Rack), packet.Body...)
+	case KindSettings:
+		return appendSettings(buffer, packet)
 	case KindAcks:
 		return appendAcks(appendUint32(buffer, packet.Rack), packet.Acks)
 	}
@@ -478,6 +482,8 @@ func Decode(payload []byte, packet *Packet) error {
 		isValid, err = decodeRack(fields[4:], &packet.Rack), decodeAnnouncements(body, packet)
 	case KindRouting:
 		isValid, packet.Body = decodeRack(fields, &packet.Rack), body
+	case KindSettings:
+		isValid = decodeSettings(fields, body, packet)
 	case KindAcks:
 		isValid, err = decodeRack(fields, &packet.Rack), decodeAcks(body, packet)
 	}

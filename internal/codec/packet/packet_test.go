@@ -45,6 +45,7 @@ func makeSamples() []Packet {
 		{Kind: KindIdleQuery, Rack: 2, RequestedAt: 3, IdleQuery: IdleQuery{Key: sampleKey, Duration: 4, IsConfirmed: true}},
 		{Kind: KindIdleQuery, Rack: 2, RequestedAt: 3, IdleQuery: IdleQuery{Key: sampleKey, Duration: 4, IsAbsent: true, LocationEpochEnd: 5}},
 		{Kind: KindMigration, Rack: 1, Target: 2, Key: sampleKey},
+		{Kind: KindSettings, Sender: 9, Rack: 1, SourceRack: 3, Target: 2, Key: sampleKey, RequestedAt: 7, Body: []byte("part")},
 		{Kind: KindNack, Sender: 1, Target: 2, ExcludedRack: 6, CopyID: CopyID{Switch: 3, Rack: 4, Number: 5}},
 		{Kind: KindLinkProbe, Rack: 2, Stamp: 3},
 		{Kind: KindLinkAck, Rack: 2, Stamp: 0x300},

@@ -111,23 +111,53 @@ func (table *Table) DescribeNetworks(filter api.NetworkFilter) []api.Network {
 	return networks
 }
 
+// FaultFinder returns api.Route.Fault for a route to a VM.
+type FaultFinder func(*api.Route) api.RouteFault
+
+func (findFault FaultFinder) markRoutes(routes []api.Route) []api.Route {
+	for index := range routes {
+		if route := &routes[index]; route.Type == api.RouteVM {
+			route.Fault = findFault(route)
+		}
+	}
+	return routes
+}
+
+// findUsedRoutes returns the routes of the network id among which a switch selects for address.
+func (table *Table) findUsedRoutes(id NetworkID, address netip.Addr, findFault FaultFinder) (lastResort []api.Route) {
+	for maxBits := address.BitLen(); ; {
+		prefix, records := table.FindMatch(id, address, maxBits)
+		if len(records) == 0 || records[0].Kind == KindSubnet && len(lastResort) > 0 {
+			return lastResort
+		}
+		routes := findFault.markRoutes(table.describePrefix(id, prefix, records))
+		// A subnet precedes the VMs of its prefix, and those the external routes.
+		if index := slices.IndexFunc(routes, func(route api.Route) bool { return route.Fault == "" }); index >= 0 {
+			usedType := routes[index].Type
+			return slices.DeleteFunc(routes, func(route api.Route) bool { return route.Fault != "" || route.Type != usedType })
+		}
+		if maxBits = prefix.Bits() - 1; len(lastResort) == 0 {
+			lastResort = slices.DeleteFunc(routes, func(route api.Route) bool { return route.Fault == api.RouteVMAbsent })
+		}
+	}
+}
+
 // DescribeRoutes is the result of api.ListRoutes.
-func (table *Table) DescribeRoutes(filter api.RouteFilter) []api.Route {
+func (table *Table) DescribeRoutes(filter api.RouteFilter, findFault FaultFinder) []api.Route {
 	routes := []api.Route{}
-	addPrefix := func(id NetworkID, prefix netip.Prefix, records []*Record) (hasRoom bool) {
-		routes = append(routes, slices.DeleteFunc(table.describePrefix(id, prefix, records), func(route api.Route) bool {
-			return filter.Type != "" && route.Type != filter.Type || filter.MAC != 0 && route.MAC != filter.MAC
-		})...)
+	addRoutes := func(candidates []api.Route) (hasRoom bool) {
+		routes = append(routes, findFault.markRoutes(slices.DeleteFunc(candidates, func(route api.Route) bool {
+			return cmp.Or(filter.Type, route.Type) != route.Type || cmp.Or(filter.MAC, route.MAC) != route.MAC || cmp.Or(filter.Rack, route.Rack) != route.Rack
+		}))...)
 		return filter.Limit <= 0 || len(routes) < filter.Limit
 	}
-	for _, id := range table.selectNetworks(filter.NetworkFilter, filter.Type == api.RouteVM || filter.Type == api.RouteExternal) {
+	for _, id := range table.selectNetworks(filter.NetworkFilter, filter.Type == api.RouteVM || filter.Type == api.RouteExternal || filter.Rack != fabric.NoRack) {
 		hasRoom := true
 		if address := filter.IP.Unmap(); address.IsValid() {
-			prefix, records := table.FindMatch(id, address, address.BitLen())
-			hasRoom = addPrefix(id, prefix, records)
+			hasRoom = addRoutes(table.findUsedRoutes(id, address, findFault))
 		} else {
 			table.getRoutes(id).AllSorted()(func(prefix netip.Prefix, records []*Record) bool {
-				hasRoom = addPrefix(id, prefix, records)
+				hasRoom = addRoutes(table.describePrefix(id, prefix, records))
 				return hasRoom
 			})
 		}

@@ -91,9 +91,11 @@ func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExha
 			}
 		}
 	}
-	if errors.Is(err, ErrNotFound) {
-		if owners := f.findPrefixOwners(ctx, source, filter); len(owners) > 0 {
-			records, filter.IP, err = owners, fabric.IP{}, nil
+	var isPrefixOwner map[fabric.Key]bool
+	if (err == nil || errors.Is(err, ErrNotFound)) && filter.IP != (fabric.IP{}) {
+		var routingErr error
+		if records, isPrefixOwner, routingErr = f.followRoutes(ctx, source, filter, records); routingErr != nil || len(records) > 0 {
+			err = routingErr
 		}
 	}
 	if len(records) > maxMatches {
@@ -104,7 +106,11 @@ func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExha
 	var locations []Location
 	var releases error
 	for _, record := range records[:min(len(records), maxMatches)] {
-		switch location, err := f.locateRecord(ctx, source, record, filter.IP, isExhaustive); {
+		ip := filter.IP
+		if isPrefixOwner[record.Key] {
+			ip = fabric.IP{}
+		}
+		switch location, err := f.locateRecord(ctx, source, record, ip, isExhaustive); {
 		case errors.Is(err, ErrNotFound):
 			releases = errors.Join(releases, err)
 		case err != nil:

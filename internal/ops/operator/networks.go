@@ -26,6 +26,10 @@ type Membership struct {
 	Subnet  api.SubnetStatus `json:"subnet"`
 }
 
+func (membership *Membership) containsIP(ip fabric.IP) bool {
+	return slices.ContainsFunc(membership.Subnet.Gateways, func(gateway netip.Prefix) bool { return gateway.Contains(ip.Addr()) })
+}
+
 // findMembership returns nil unless some network has the subnet vni.
 func (f *Fabric) findMembership(ctx context.Context, source *Node, vni fabric.VNI) (*Membership, error) {
 	networks, err := askAboutNetworks(ctx, f, source, client.Bind(api.ListNetworks, api.NetworkFilter{VNI: vni}))
@@ -51,25 +55,60 @@ func (f *Fabric) addMembership(ctx context.Context, source *Node, location *Loca
 	return err
 }
 
-// findPrefixOwners returns the VMs that have declared the longest prefix of filter.IP, in any network or in that of filter.VNI.
-func (f *Fabric) findPrefixOwners(ctx context.Context, source *Node, filter api.AddressFilter) (owners []fabric.Address) {
-	if filter.IP == (fabric.IP{}) {
-		return nil
-	}
-	routes, _ := AskNode(ctx, f, source, client.Bind(api.ListRoutes, api.RouteFilter{NetworkFilter: api.NetworkFilter{VNI: filter.VNI}, Type: api.RouteVM, IP: filter.IP.Addr()}))
-	for _, route := range routes[:min(len(routes), maxMatches+1)] {
-		if info, _ := AskNode(ctx, f, source, client.Bind(api.GetAddress, fabric.Key{VNI: route.VNI, MAC: route.MAC})); info != nil && info.Location() == route.Rack {
+// findPrefixOwners returns the VMs to which ip is routed by their prefixes, in any network or in that of vni.
+func (f *Fabric) findPrefixOwners(ctx context.Context, source *Node, vni fabric.VNI, ip fabric.IP) (owners []fabric.Address, _ error) {
+	filter := api.RouteFilter{NetworkFilter: api.NetworkFilter{VNI: vni, Limit: maxMatches + 1}, Type: api.RouteVM, IP: ip.Addr()}
+	routes, err := askAboutNetworks(ctx, f, source, client.Bind(api.ListRoutes, filter))
+	for _, route := range routes {
+		if info, err := AskNode(ctx, f, source, client.Bind(api.GetAddress, fabric.Key{VNI: route.VNI, MAC: route.MAC})); err != nil {
+			return nil, err
+		} else if info != nil && info.Location() == route.Rack {
 			owners = append(owners, info.Address)
 		}
 	}
-	return owners
+	return owners, err
+}
+
+// followRoutes takes the records that have the IP of filter, and adds the VMs to which their networks route that. It omits a record
+// outside its subnet then, because only a guest's ARP has put the IP there. Without a record it searches every network.
+func (f *Fabric) followRoutes(
+	ctx context.Context, source *Node, filter api.AddressFilter, records []fabric.Address,
+) (followed []fabric.Address, isPrefixOwner map[fabric.Key]bool, err error) {
+	isPrefixOwner = map[fabric.Key]bool{}
+	addOwners := func(vni fabric.VNI) (hasOwner bool, _ error) {
+		owners, err := f.findPrefixOwners(ctx, source, vni, filter.IP)
+		for _, owner := range owners {
+			if !isPrefixOwner[owner.Key] {
+				followed, isPrefixOwner[owner.Key] = append(followed, owner), true
+			}
+		}
+		return len(owners) > 0, err
+	}
+	if len(records) == 0 {
+		_, err = addOwners(filter.VNI)
+		return followed, isPrefixOwner, err
+	}
+	for _, record := range records[:min(len(records), maxMatches)] {
+		membership, err := f.findMembership(ctx, source, record.VNI)
+		hasOwner := false
+		if membership != nil {
+			hasOwner, err = addOwners(record.VNI)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if !isPrefixOwner[record.Key] && (!hasOwner || membership.containsIP(filter.IP)) {
+			followed = append(followed, record)
+		}
+	}
+	return append(followed, records[min(len(records), maxMatches):]...), isPrefixOwner, nil
 }
 
 // Routing is the part of a Trace whose source sends to its gateway.
 type Routing struct {
 	Network       string    `json:"network"`
 	DestinationIP fabric.IP `json:"destination_ip"`
-	// Routes holds the longest match, as a reflector has it.
+	// Routes holds the routes in use, as a reflector has them. Of those to VMs it has only that of the flow, once the switches have selected it.
 	Routes []api.Route `json:"routes"`
 }
 
@@ -80,26 +119,20 @@ func (f *Fabric) findRouting(ctx context.Context, source *Node, flow *Flow, orig
 		return nil, nil
 	}
 	membership, err := f.findMembership(ctx, source, origin.VNI)
-	if membership == nil || slices.ContainsFunc(membership.Subnet.Gateways, func(gateway netip.Prefix) bool { return gateway.Contains(receiver.IP.Addr()) }) {
+	if membership == nil || membership.containsIP(receiver.IP) {
 		return nil, err
 	}
 	routes, err := AskNode(ctx, f, source, client.Bind(api.ListRoutes, api.RouteFilter{NetworkFilter: api.NetworkFilter{VNI: origin.VNI}, IP: receiver.IP.Addr()}))
 	return &Routing{Network: membership.Network, DestinationIP: receiver.IP, Routes: routes}, err
 }
 
-// findReceiver returns the VM in rack that the routes lead to, or the zero value.
-func (f *Fabric) findReceiver(ctx context.Context, source *Node, routing *Routing, rack fabric.RackID) (receiver fabric.Key) {
-	for _, route := range routing.Routes {
-		switch {
-		case route.Type == api.RouteSubnet:
-			record, _ := f.findLiveRecord(ctx, source, routing.DestinationIP.String(), route.VNI)
-			return record.Key
-		case route.Rack == rack && receiver.MAC != 0:
-			// The trace does not tell which of the rack's VMs gets the flow.
-			return fabric.Key{}
-		case route.Rack == rack:
-			receiver = fabric.Key{VNI: route.VNI, MAC: route.MAC}
-		}
+// selectReceiver keeps only the routes to receiver, if there are any, and reports whether it is a VM with a prefix.
+func (routing *Routing) selectReceiver(receiver fabric.Key) (hasPrefix bool) {
+	isOther := func(route api.Route) bool {
+		return route.Type != api.RouteVM || route.VNI != receiver.VNI || route.MAC != receiver.MAC
 	}
-	return receiver
+	if selected := slices.DeleteFunc(slices.Clone(routing.Routes), isOther); len(selected) > 0 {
+		routing.Routes = selected
+	}
+	return slices.ContainsFunc(routing.Routes, func(route api.Route) bool { return route.Type != api.RouteSubnet })
 }

@@ -85,7 +85,7 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 	destination := fabric.Key{VNI: origin.VNI, MAC: trace.Destination}
 	var reachedRacks []fabric.RackID
 	if flow.Ingress == nil {
-		t.tracePort(ctx, trace, origin.Rack, origin.Key)
+		t.tracePort(ctx, trace, origin.Rack, origin.Key, fabric.IP{})
 		if trace.IsWithinRack, err = t.isInRack(ctx, source, destination, origin.Rack); err != nil {
 			return nil, err
 		}
@@ -99,11 +99,16 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 		}
 		reachedRacks = t.traceSwitches(ctx, trace, ingresses, datagram)
 	}
+	receiver, _ := ParseAddress(flow.Destination, origin.VNI)
 	if len(reachedRacks) > 0 && routing != nil {
-		destination = f.findReceiver(ctx, source, routing, reachedRacks[0])
+		destination = trace.Hops[slices.IndexFunc(trace.Hops, func(hop Hop) bool { return len(hop.Delivered) > 0 })].Receiver
+		if routing.selectReceiver(destination) {
+			// A guest need not answer for an IP of its prefix.
+			receiver.IP = fabric.IP{}
+		}
 	}
 	if len(reachedRacks) > 0 && destination.MAC != 0 && !destination.MAC.IsMulticast() && destination != origin.Key {
-		t.tracePort(ctx, trace, reachedRacks[0], destination)
+		t.tracePort(ctx, trace, reachedRacks[0], destination, receiver.IP)
 	}
 	if flow.Size > 0 {
 		t.traceSizes(ctx, trace, flow.Size)

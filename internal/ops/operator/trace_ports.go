@@ -58,8 +58,8 @@ func describePort(list []api.VMStatus, mac fabric.MAC) *TracedPort {
 }
 
 // probeGuest describes a port whose device works.
-func probeGuest(ctx context.Context, host *client.Client, name api.VMName) (*TracedPort, error) {
-	switch result, err := api.ProbeGuest.Call(ctx, host, name); {
+func probeGuest(ctx context.Context, host *client.Client, request api.GuestProbeRequest) (*TracedPort, error) {
+	switch result, err := api.ProbeGuest.Call(ctx, host, request); {
 	case err != nil:
 		return nil, err
 	case !result.IsAnswered && result.ForeignMAC != 0:
@@ -71,7 +71,7 @@ func probeGuest(ctx context.Context, host *client.Client, name api.VMName) (*Tra
 }
 
 // bindPortQuery returns nil from a process that cannot tell: one of a lab, whose VMs have no ports, or one without the rack.
-func bindPortQuery(name api.VMName) Query[*TracedPort] {
+func bindPortQuery(name api.VMName, ip fabric.IP) Query[*TracedPort] {
 	return func(host *client.Client, ctx context.Context) (*TracedPort, error) {
 		list, err := host.ListPorts(ctx, name.GetFilter())
 		port := describePort(list, name.MAC)
@@ -79,7 +79,7 @@ func bindPortQuery(name api.VMName) Query[*TracedPort] {
 		case errors.Is(err, client.ErrUnsupported):
 			return nil, nil
 		case port.Fault == "" && list[0].Port != nil:
-			return probeGuest(ctx, host, name)
+			return probeGuest(ctx, host, api.GuestProbeRequest{VMName: name, IP: ip})
 		case err != nil || len(list) > 0:
 			return port, err
 		}
@@ -93,9 +93,9 @@ func bindPortQuery(name api.VMName) Query[*TracedPort] {
 	}
 }
 
-// tracePort adds the port of key in rack to trace, unless it works or no known process has it.
-func (t *tracer) tracePort(ctx context.Context, trace *Trace, rack fabric.RackID, key fabric.Key) {
-	answers := askRack(ctx, t.nodes, rack, bindPortQuery(api.VMName{Rack: rack, VNI: key.VNI, MAC: key.MAC}))
+// tracePort adds the port of key in rack to trace, unless it works or no known process has it. Its guest must have ip, unless that is zero.
+func (t *tracer) tracePort(ctx context.Context, trace *Trace, rack fabric.RackID, key fabric.Key, ip fabric.IP) {
+	answers := askRack(ctx, t.nodes, rack, bindPortQuery(api.VMName{Rack: rack, VNI: key.VNI, MAC: key.MAC}, ip))
 	var port TracedPort
 	if index := slices.IndexFunc(answers, func(answer Answer[*TracedPort]) bool { return answer.Error == "" && answer.Result != nil }); index >= 0 {
 		port = *answers[index].Result
