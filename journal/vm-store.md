@@ -1,5 +1,7 @@
 # One store for the VMs of a rack process
 
+[disk-rules.md](disk-rules.md) has the later changes to the format, and to the repair of a file.
+
 ## Problem
 
 0.3 kept a rack's VMs in four kinds of file in two directories: one file per VM in `ADMIN_SOCKET.vms`, `configured.stays`, empty markers for a full disk, and synced copies in `FILE.vms`.

@@ -68,9 +68,9 @@ func (nodes *testFabric) countStoredVMs() int {
 	directory, err := vmstore.OpenDirectory(path)
 	requireNoError(nodes.t, err)
 	defer directory.Close()
-	records, err := vmstore.Read(directory)
+	contents, err := vmstore.Read(directory)
 	requireNoError(nodes.t, err)
-	return len(records)
+	return len(contents.Records)
 }
 
 func (nodes *testFabric) restartRackWithConfiguredVM() {

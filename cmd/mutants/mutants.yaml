@@ -164,23 +164,23 @@
   test: internal/lab/sim TestRecoveringReflectorRemovesNoHostingRack
 - name: store-reads-staged-frame
   file: internal/agent/vmstore/format.go
-  old: "len(second.payloads)+1:"
-  new: "len(second.payloads):"
+  old: "staged != nil && (!isEnd ||"
+  new: "staged != nil && (true ||"
   test: internal/agent/vmstore TestFailedCommitChangesNothing
 - name: store-commits-abandoned-request
   file: internal/agent/vmstore/batch.go
-  old: "call.key != \"\" && !call.isDone()"
-  new: "call.key != \"\""
+  old: "slices.ContainsFunc(current.committed, (*request).isDone)"
+  new: "false"
   test: internal/agent/vmstore TestAbandonedCommitIsNeverWrittenToSecondFile
 - name: store-keeps-late-commit
-  file: internal/agent/vmstore/batch.go
-  old: "if !call.isDone() {"
-  new: "if true {"
+  file: internal/agent/vmstore/store.go
+  old: "\t\tcall.abandon()\n"
+  new: ""
   test: internal/agent/vmstore TestFailedCommitChangesNothing
 - name: store-overwrites-its-complete-file-first
   file: internal/agent/vmstore/mirror.go
-  old: "firstFile + secondFile - files.completeFile"
-  new: "files.completeFile"
+  old: "{firstFile + secondFile - completeFile, completeFile}"
+  new: "{completeFile, firstFile + secondFile - completeFile}"
   test: internal/agent/vmstore TestStoreKeepsWhatItHasConfirmed
 - name: store-keeps-no-reserve
   file: internal/agent/vmstore/batch.go

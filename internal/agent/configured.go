@@ -48,13 +48,16 @@ func (agent *Agent) MarkUnlisted(next config.RackHost) {
 	}
 }
 
-// Reconfigure runs on the loop. It forgets the VMs of each rack that leaves the process.
+// Reconfigure runs on the loop. It forgets the VMs of each rack that leaves the process, and restores the stored ones of each that joins.
 func (agent *Agent) Reconfigure(now fabric.Instant, settings config.RackHost) error {
+	dormant := agent.copyDormantRecords(settings)
 	if err := agent.host.Reconfigure(now, settings); err != nil {
 		return err
 	}
 	previous := agent.configured
-	agent.configured = listConfiguredVMs(settings)
+	if agent.configured = listConfiguredVMs(settings); len(dormant) > 0 {
+		(restorer{agent}).restoreRecords(dormant)
+	}
 	for name := range agent.configured {
 		if _, isKnown := previous[name]; !isKnown {
 			agent.markChanged(name)
@@ -85,9 +88,26 @@ func (agent *Agent) matchesConfiguration(vm *api.VM) bool {
 	return isConfigured && configured == newArrival(vm).VM
 }
 
-// CheckSuccessor refuses settings with which the next process may not find a store that it needs.
-// No location file helps one that has another admin, another data_dir, and, as a renamed node has, another configuration file.
+// CheckSuccessor refuses settings with which the next process would not restore the VMs.
 func (agent *Agent) CheckSuccessor(running, next config.RackHost) error {
+	return errors.Join(agent.checkRacksRemain(next), agent.checkStoreIsFound(running, next))
+}
+
+func (agent *Agent) checkRacksRemain(next config.RackHost) (refusal error) {
+	ids := collectRackIDs(next)
+	err := agent.loop.Do(func(fabric.Instant) {
+		for name, attached := range agent.attachments {
+			if attached.device != nil && !ids[name.Rack] {
+				refusal = fmt.Errorf("racks lacks rack %d, whose VMs have devices: migrate or detach them first", name.Rack)
+			}
+		}
+	})
+	return errors.Join(refusal, err)
+}
+
+// checkStoreIsFound refuses a successor that no location file helps: one that has another admin, another data_dir, and, as a renamed
+// node has, another configuration file.
+func (agent *Agent) checkStoreIsFound(running, next config.RackHost) error {
 	if next.Admin == running.Admin || next.DataDir == running.DataDir {
 		return nil
 	}

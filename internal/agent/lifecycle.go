@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 
@@ -40,8 +41,8 @@ func Start(options Options) (*Agent, error) {
 	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
 		agent.markChanged(api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
 	})
-	(restorer{agent}).restoreRouting(records)
-	if (restorer{agent}).restoreVMs(records); (restorer{agent}).importConfiguredVMs(records) > 0 {
+	(restorer{agent}).omitDormantRecords(records)
+	if (restorer{agent}).restoreRecords(records); (restorer{agent}).importConfiguredVMs(records) > 0 {
 		// A location epoch that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.
 		_ = store.Flush(context.Background())
 	}
@@ -55,13 +56,16 @@ func Start(options Options) (*Agent, error) {
 	return agent, nil
 }
 
-// CheckRestart refuses a restart while the disk is stalled, because the next process may be unable to read it.
+// CheckRestart refuses a restart unless the next process can read every confirmed change.
 func (agent *Agent) CheckRestart() error {
-	if _ = agent.store.Flush(context.Background()); agent.store.IsStalled() {
-		return vmstore.ErrStalled
+	if err := agent.store.CheckReadable(); err != nil {
+		return fmt.Errorf("the next process could not read the VM store: %w", err)
 	}
 	return nil
 }
+
+// IsDiskFailing reports whether the last write has failed, or the disk is stalled.
+func (agent *Agent) IsDiskFailing() bool { return agent.store.GetFailure() != nil }
 
 // Close runs after the loop has stopped. It waits for the disk no longer than a call does.
 func (agent *Agent) Close() {

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,18 +16,16 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/sys/atomicfile"
 )
-
-// The store follows a change of data_dir, or of its default. A location file in ADMIN_SOCKET.vms and one in FILE.vms name its
-// directory, and a start that finds no store in its own moves that one there.
-
-const locationFileName = "data_dir"
 
 // openStore returns the store of the process, and its records.
 func openStore(options Options) (*vmstore.Store, map[string][]byte, error) {
 	if options.Disk != nil {
-		return vmstore.Open(options.Disk, func() (map[string][]byte, error) { return nil, nil }, options.Logger)
+		contents, err := vmstore.Read(options.Disk)
+		if err != nil {
+			return nil, nil, err
+		}
+		return vmstore.Open(options.Disk, contents, options.Logger), contents.Records, nil
 	}
 	settings, logger := options.Settings, options.Logger
 	path, err := selectDirectory(settings)
@@ -71,24 +68,20 @@ func openDirectoryStore(settings config.RackHost, path string, mode creationMode
 	if err != nil {
 		return nil, nil, fmt.Errorf("data_dir: %w", err)
 	}
-	released, isNew := newReleasedFiles(settings), false
-	var previous *vmstore.Directory
-	store, records, err := vmstore.Open(directory, func() (records map[string][]byte, err error) {
-		isNew = true
-		if previous, records, err = readPreviousStore(settings, path); previous != nil || err != nil {
-			return records, err
-		}
-		return released.readRecords(logger)
-	}, logger.With("data_dir", path))
+	released := newReleasedFiles(settings)
+	contents, isNew, previous, err := selectContents(settings, directory, path, logger)
 	if err != nil {
 		directory.Close()
 		return nil, nil, fmt.Errorf("open the VM store in %s: %w", path, err)
 	}
+	store := vmstore.Open(directory, contents, logger.With("data_dir", path))
 	if previous != nil {
 		defer previous.Close()
 	}
-	// No VM has changed yet, so this waits only for the first snapshot of a new store.
-	err = store.Flush(context.Background())
+	if isNew || previous != nil {
+		// No VM has changed yet, so this waits only for the first snapshot.
+		err = store.Flush(context.Background())
+	}
 	// A stalled write may still complete, and a store that outlasts a reboot is not exchanged for one that may not.
 	if err != nil && isNew && mode == failIfUnwritable && !errors.Is(err, vmstore.ErrStalled) && (previous == nil || vmstore.HasFiles(released.originals)) {
 		store.Close()
@@ -98,24 +91,50 @@ func openDirectoryStore(settings config.RackHost, path string, mode creationMode
 		}
 		return nil, nil, fmt.Errorf("%w: %w", errUnwritable, err)
 	}
-	if previous != nil {
-		// A store that remained there would be outdated by the time that data_dir returns to it.
-		if err == nil {
-			err = previous.RemoveFiles()
-		}
-		if err != nil {
-			store.Close()
-			return nil, nil, fmt.Errorf("move the VM store to %s: %w", path, err)
-		}
+	if err != nil && previous != nil {
+		store.Close()
+		return nil, nil, fmt.Errorf("move the VM store to %s: %w", path, err)
 	}
 	if err == nil {
-		finishOpening(released, path, isNew, logger)
+		writeLocations(released, storeLocation{path: path, mountPoint: directory.GetMountPoint(), version: vmstore.Version{ID: store.GetID(), Generation: contents.Generation}})
+		finishImport(released, path, isNew, logger)
 	}
-	return store, records, nil
+	if previous != nil {
+		if err := previous.RemoveFiles(); err != nil {
+			logger.Warn("cannot delete the outdated copy of the VM store", "error", err)
+		}
+	}
+	return store, contents.Records, nil
 }
 
-// finishOpening follows the first snapshot of the store in path.
-func finishOpening(released releasedFiles, path string, isNew bool, logger *slog.Logger) {
+// selectContents returns the latest copy of the store. previous is the locked directory that has it, unless that is directory.
+// isNew means that directory has no store.
+func selectContents(
+	settings config.RackHost, directory *vmstore.Directory, path string, logger *slog.Logger,
+) (contents vmstore.Contents, isNew bool, previous *vmstore.Directory, err error) {
+	if contents, err = vmstore.Read(directory); errors.Is(err, vmstore.ErrDamaged) {
+		return contents, false, nil, fmt.Errorf("%w; to start without its VMs, move the files away", err)
+	} else if err != nil {
+		return contents, false, nil, err
+	}
+	released := newReleasedFiles(settings)
+	locations, isNew := readLocations(released), contents.Records == nil
+	previous, moved, err := readPreviousStore(settings, locations, path, contents)
+	if previous != nil || err != nil {
+		return moved.CopyForOtherDisk(), isNew, previous, err
+	}
+	if err := checkLocations(locations, path, contents); err != nil || !isNew {
+		return contents, isNew, nil, err
+	}
+	if index := slices.IndexFunc(locations, func(location storeLocation) bool { return !vmstore.HasFiles(location.path) }); index >= 0 {
+		logger.Error("the VM store of the previous process is missing; attach its VMs again", "data_dir", locations[index].path)
+	}
+	contents.Records, err = released.readRecords(logger)
+	return contents, true, nil, err
+}
+
+// finishImport follows the first snapshot of the store in path.
+func finishImport(released releasedFiles, path string, isNew bool, logger *slog.Logger) {
 	imported := released
 	if path == released.originals {
 		// A reboot may empty that directory. The copies then still have the departures of configured VMs from before the upgrade.
@@ -127,21 +146,6 @@ func finishOpening(released releasedFiles, path string, isNew bool, logger *slog
 	case count > 0 && !isNew:
 		logger.Warn("ignored the VM files of an earlier release, because the VM store exists", "data_dir", path, "files", count)
 	}
-	for _, directory := range []string{released.originals, released.copies} {
-		if directory != "" && readLocation(directory) != path && os.MkdirAll(directory, 0o700) == nil {
-			// The configuration directory may be read-only. The other location file then suffices until a reboot.
-			_ = atomicfile.Write(filepath.Join(directory, locationFileName), strings.NewReader(directory+"\n"+path+"\n"), 0o600)
-		}
-	}
-}
-
-// readLocation returns "" unless directory has a location file that was written there. A copy names another process's store.
-func readLocation(directory string) string {
-	content, _ := os.ReadFile(filepath.Join(directory, locationFileName))
-	if path, isOwn := bytes.CutPrefix(content, []byte(directory+"\n")); isOwn && directory != "" {
-		return strings.TrimSuffix(string(path), "\n")
-	}
-	return ""
 }
 
 // formatDefaultPath returns the default of data_dir for a process whose lowest rack ID is rackID. Several processes can share the
@@ -193,41 +197,51 @@ func selectDirectory(settings config.RackHost) (string, error) {
 	return "", err
 }
 
-// readPreviousStore returns the locked directory that a location file names, or the default of other racks, unless its store has only VMs of other racks.
-func readPreviousStore(settings config.RackHost, currentPath string) (*vmstore.Directory, map[string][]byte, error) {
-	released := newReleasedFiles(settings)
-	named := []string{readLocation(released.copies), readLocation(released.originals)}
+// readPreviousStore returns the locked directory that a location file names, or the default of other racks, if its store succeeds
+// current. Any store succeeds a missing one, unless it has only VMs of other racks.
+func readPreviousStore(
+	settings config.RackHost, locations []storeLocation, currentPath string, current vmstore.Contents,
+) (selected *vmstore.Directory, latest vmstore.Contents, _ error) {
+	var named []string
+	for _, location := range locations {
+		named = append(named, location.path)
+	}
+	rackIDs := collectRackIDs(settings)
+	latest = current
 	for _, path := range slices.Concat(named, listDefaultPaths(settings)) {
-		if path == "" || path == currentPath || !vmstore.HasFiles(path) {
+		if path == currentPath || !vmstore.HasFiles(path) {
 			continue
 		}
+		var contents vmstore.Contents
 		directory, err := vmstore.OpenDirectory(path)
 		if errors.Is(err, vmstore.ErrLocked) {
 			continue
-		} else if err != nil {
-			return nil, nil, err
+		} else if err == nil {
+			contents, err = vmstore.Read(directory)
 		}
-		records, err := vmstore.Read(directory)
-		for key := range records {
-			if name, _ := parseRecordKey(key); slices.ContainsFunc(settings.Racks, func(rack config.Rack) bool { return rack.ID == name.Rack }) {
-				return directory, records, nil
-			}
+		isOwn := len(contents.Records) == 0 && slices.Contains(named, path)
+		for key := range contents.Records {
+			isOwn = isOwn || rackIDs[getRecordRack(key)]
 		}
-		if err == nil && len(records) == 0 && slices.Contains(named, path) {
-			return directory, nil, nil
+		// Only the generations of 0.4 say nothing about a copy in another directory.
+		if err == nil && isOwn && (latest.Records == nil || contents.ID == latest.ID && contents.Generation >= max(latest.Generation, vmstore.MinGeneration)) {
+			selected, latest, directory = directory, contents, selected
 		}
-		if directory.Close(); err != nil && slices.Contains(named, path) {
-			return nil, nil, fmt.Errorf("read the previous store in %s: %w", path, err)
+		if directory != nil {
+			directory.Close()
+		}
+		if err != nil && latest.Records == nil && slices.Contains(named, path) {
+			return nil, latest, fmt.Errorf("read the previous store in %s: %w", path, err)
 		}
 	}
-	return nil, nil, nil
+	return selected, latest, nil
 }
 
 // missingDisk is a vmstore.Disk without a store, on which each write fails with err.
 type missingDisk struct{ err error }
 
-func (missingDisk) ReadFile(vmstore.FileIndex) ([]byte, error)          { return nil, nil }
-func (disk missingDisk) ExtendFile(vmstore.FileIndex, int) error        { return disk.err }
-func (disk missingDisk) WriteFile(vmstore.FileIndex, int, []byte) error { return disk.err }
-func (missingDisk) GetFileSize(vmstore.FileIndex) int                   { return 0 }
-func (missingDisk) Close()                                              {}
+func (missingDisk) ReadFile(vmstore.FileIndex) ([]byte, error)                    { return nil, nil }
+func (disk missingDisk) CheckFile(vmstore.FileIndex, int, int, int, uint32) error { return disk.err }
+func (disk missingDisk) ExtendFile(vmstore.FileIndex, int) error                  { return disk.err }
+func (disk missingDisk) WriteFile(vmstore.FileIndex, int, []byte, []byte) error   { return disk.err }
+func (missingDisk) Close()                                                        {}

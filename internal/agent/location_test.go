@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"bilvane.example/evpn/internal/agent/vmstore"
@@ -112,6 +113,43 @@ func TestDefaultDirectory(t *testing.T) {
 	if store.Commit(testKey, []byte("1")) == nil {
 		t.Error("Commit succeeded without a directory")
 	}
+}
+
+func TestOutdatedCopyIsNeverUsed(t *testing.T) {
+	first := newSettings(t)
+	second, copyPath := first, t.TempDir()
+	first.DataDir, second.DataDir = t.TempDir(), t.TempDir()
+	swapRecord(t, first, "", "1")
+	requireNoError(t, os.CopyFS(copyPath, os.DirFS(first.DataDir)))
+	swapRecord(t, second, "1", "2")
+	// A read-only disk keeps the files of the first directory.
+	requireNoError(t, os.CopyFS(first.DataDir, os.DirFS(copyPath)))
+	requireNoError(t, os.Rename(second.DataDir, second.DataDir+".away"))
+	expectRefusal(t, first, "outdated copy")
+	requireNoError(t, os.Rename(second.DataDir+".away", second.DataDir))
+	swapRecord(t, first, "2", "3")
+}
+
+func expectRefusal(t *testing.T, settings config.RackHost, expected string) {
+	t.Helper()
+	if _, _, err := openStore(Options{Settings: settings, Logger: slog.New(slog.DiscardHandler)}); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("openStore returned %v, expected %q", err, expected)
+	}
+}
+
+func TestEmptiedOrUnmountedStoreIsNotTakenForNew(t *testing.T) {
+	settings := newSettings(t)
+	settings.DataDir = t.TempDir()
+	swapRecord(t, settings, "", "1")
+	for _, name := range []string{"vms-1.log", "vms-2.log"} {
+		requireNoError(t, os.Truncate(filepath.Join(settings.DataDir, name), 0))
+	}
+	expectRefusal(t, settings, "both are empty")
+	requireNoError(t, vmstore.RemoveStore(settings.DataDir))
+	writeLocations(newReleasedFiles(settings), storeLocation{path: settings.DataDir, mountPoint: settings.DataDir})
+	expectRefusal(t, settings, "not mounted")
+	requireNoError(t, errors.Join(os.RemoveAll(settings.Path+".vms"), os.RemoveAll(settings.Admin+".vms")))
+	swapRecord(t, settings, "", "2")
 }
 
 func TestSharedDirectoryIsRefused(t *testing.T) {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
+	"sync/atomic"
+	"time"
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
@@ -26,6 +28,14 @@ import (
 // of its data directory, and a switch has none.
 const drainSuffix = ".drain"
 
+const (
+	// drainSaveTimeout is shorter than an operator's wait for a node.
+	drainSaveTimeout     = time.Second
+	maxWaitingDrainSaves = 64
+)
+
+var errDrainStalled = fmt.Errorf("the disk of the drain file has not completed a write within %v", drainSaveTimeout)
+
 // drainState is what an operator has drained.
 type drainState struct {
 	IsDrained bool            `json:"drained"`
@@ -34,6 +44,11 @@ type drainState struct {
 	Temporary []fabric.RackID `json:"temporary,omitempty"`
 	// Permanent is api.Status.PermanentDrains.
 	Permanent []fabric.RackID `json:"permanent,omitempty"`
+}
+
+func (state drainState) isEqual(other drainState) bool {
+	return state.IsDrained == other.IsDrained && slices.Equal(state.Racks, other.Racks) &&
+		slices.Equal(state.Temporary, other.Temporary) && slices.Equal(state.Permanent, other.Permanent)
 }
 
 // hasDrain concerns the whole node if rack is fabric.NoRack.
@@ -52,8 +67,12 @@ type drainFile struct {
 	process *process
 	target  drainable
 	path    string
-	mutex   sync.Mutex
-	saved   drainState
+	// writeTurn has an element while a goroutine writes. That owns isSuspect and retry.
+	writeTurn    chan struct{}
+	waitingCount atomic.Int32
+	// isSuspect means that the last write has failed, so the file may be only in the page cache. retry then repeats it.
+	isSuspect bool
+	retry     *time.Timer
 	// temporary and permanent belong to the event loop.
 	temporary, permanent []fabric.RackID
 }
@@ -89,7 +108,7 @@ func (file *drainFile) applyRequest(now fabric.Instant, request api.DrainRequest
 
 // handleDrain restores the drains saved at path, and serves api.SetDrain.
 func (process *process) handleDrain(target drainable, path string) error {
-	file, logger := &drainFile{process: process, target: target, path: path}, process.environment.Logger
+	file, logger := &drainFile{process: process, target: target, path: path, writeTurn: make(chan struct{}, 1)}, process.environment.Logger
 	if err := file.restoreState(); err != nil {
 		return err
 	}
@@ -128,37 +147,66 @@ func (file *drainFile) restoreState() error {
 	if state == nil {
 		return err
 	}
-	file.saved = *state
-	file.temporary, file.permanent = slices.Clone(file.saved.Temporary), slices.Clone(file.saved.Permanent)
+	file.temporary, file.permanent = slices.Clone(state.Temporary), slices.Clone(state.Permanent)
 	logger := file.process.environment.Logger
-	logger.Info("drain restored", "drained", file.saved.IsDrained, "racks", file.saved.Racks)
-	for _, rack := range file.saved.Racks {
+	logger.Info("drain restored", "drained", state.IsDrained, "racks", state.Racks)
+	for _, rack := range state.Racks {
 		if err := file.target.applyDrain(driver.Now(), api.DrainRequest{IsDrained: true, Rack: rack, IsForced: true}); err != nil {
 			logger.Info("drain of a removed link ignored", "rack", rack)
 		}
 	}
-	return file.target.applyDrain(driver.Now(), api.DrainRequest{IsDrained: file.saved.IsDrained, IsForced: true})
+	return file.target.applyDrain(driver.Now(), api.DrainRequest{IsDrained: state.IsDrained, IsForced: true})
 }
 
-// saveState writes the present state if it differs from the saved one, and logs a failure.
+// saveState writes the present state if the file differs, and logs a failure. After an error, the write continues or is repeated.
 func (file *drainFile) saveState() error {
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
-	state, err := callOnLoop(file.process, func(fabric.Instant) (drainState, error) { return file.getState(), nil })
-	if err != nil || state.IsDrained == file.saved.IsDrained && slices.Equal(state.Racks, file.saved.Racks) &&
-		slices.Equal(state.Temporary, file.saved.Temporary) && slices.Equal(state.Permanent, file.saved.Permanent) {
+	result := make(chan error, 1)
+	go func() {
+		// The next turn saves the latest state for every caller.
+		if file.waitingCount.Add(1) > maxWaitingDrainSaves {
+			file.waitingCount.Add(-1)
+			return
+		}
+		file.writeTurn <- struct{}{}
+		file.waitingCount.Add(-1)
+		result <- file.writeState()
+		<-file.writeTurn
+	}()
+	select {
+	case err := <-result:
 		return err
+	case <-time.After(drainSaveTimeout):
+		file.process.environment.Logger.Warn("drain not saved", "error", errDrainStalled)
+		return errDrainStalled
+	}
+}
+
+func (file *drainFile) writeState() error {
+	state, err := callOnLoop(file.process, func(fabric.Instant) (drainState, error) { return file.getState(), nil })
+	if err != nil {
+		return err
+	}
+	// An unreadable file is replaced.
+	saved, readErr := readDrainState(file.path)
+	if readErr == nil && state.isEqual(*cmp.Or(saved, &drainState{})) && (!file.isSuspect || saved == nil) {
+		file.isSuspect = false
+		return nil
 	}
 	data, err := json.Marshal(state)
 	if err == nil {
 		err = atomicfile.Write(file.path, bytes.NewReader(data), 0o644)
 	}
-	if err != nil {
+	if err != nil && !file.isSuspect {
 		file.process.environment.Logger.Warn("drain not saved", "error", err)
-		return err
 	}
-	file.saved = state
-	return nil
+	if file.isSuspect = err != nil; file.isSuspect {
+		if file.retry == nil {
+			// saveState logs a failure.
+			file.retry = time.AfterFunc(drainSaveTimeout, func() { _ = file.saveState() })
+		}
+		file.retry.Reset(drainSaveTimeout)
+	}
+	return err
 }
 
 // switchDrain drains a switch while either the operator or a lab's fault asks for it.

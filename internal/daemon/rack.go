@@ -35,7 +35,6 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 	}
 	if process.lab == nil {
 		host := rack.New(settings, process.getEnvironment())
-		process.handleRackQueries(host)
 		stopAgent, err := process.startAgent(host, settings)
 		if err != nil {
 			return err
@@ -51,7 +50,7 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 	if err != nil {
 		return err
 	}
-	process.handleRackQueries(host)
+	process.handleRackQueries(host, func() bool { return false })
 	return process.runMachine(ctx, machine, inputs)
 }
 
@@ -63,6 +62,7 @@ func (process *process) startAgent(host *rack.Host, settings config.RackHost) (s
 	if err != nil {
 		return nil, err
 	}
+	process.handleRackQueries(host, vmAgent.IsDiskFailing)
 	vmAgent.RegisterHandlers(process.admin)
 	reloader := handleReload(process, settings, config.LoadRackHost, vmAgent.Reconfigure)
 	reloader.observeInstall, reloader.checkSuccessor = vmAgent.MarkUnlisted, vmAgent.CheckSuccessor
@@ -75,9 +75,11 @@ func (process *process) startAgent(host *rack.Host, settings config.RackHost) (s
 	}, nil
 }
 
-func (process *process) handleRackQueries(host *rack.Host) {
+func (process *process) handleRackQueries(host *rack.Host, isDiskFailing func() bool) {
 	process.handleStatus(func(now fabric.Instant) (api.Status, any) {
 		detail := host.GetStatus(now)
+		detail.Reasons.AddIf(isDiskFailing(), api.Reason{Kind: api.ReasonDiskFailing})
+		detail.IsSettled = len(detail.Reasons) == 0
 		return api.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.VMCount}, detail
 	})
 	admin.Handle(process.admin, api.SelectIngress, func(_ context.Context, request api.TraceRequest) (fabric.RouterID, error) {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,10 @@ var ErrRestart = errors.New("restart requested")
 // path does not run or rejects the configuration file, or that names what this host lacks, since the node would then stay down.
 func (process *process) handleRestart(stop context.CancelCauseFunc) {
 	admin.Handle(process.admin, api.RestartProcess, func(ctx context.Context, _ api.Empty) (api.Empty, error) {
+		// The validation by the next binary would wait for a stalled disk.
+		if err := process.checkDisksAndSettings(); err != nil {
+			return api.Empty{}, fmt.Errorf("not restarting with %s: %w", cmp.Or(process.settings.Path, "its flags"), err)
+		}
 		arguments := []string{"config", "validate", string(process.role), process.settings.Path}
 		if process.settings.Path == "" {
 			arguments = []string{"version"}
@@ -31,17 +36,23 @@ func (process *process) handleRestart(stop context.CancelCauseFunc) {
 		if err := process.checkNextSessionVersion(ctx); err != nil {
 			return api.Empty{}, fmt.Errorf("not restarting with %s: %w", os.Args[0], err)
 		}
-		if process.checkNextStart != nil {
-			if err := process.checkNextStart(); err != nil {
-				return api.Empty{}, fmt.Errorf("not restarting with %s: %w", process.settings.Path, err)
-			}
-		}
 		if process.beginHandover != nil {
 			process.beginHandover(ctx)
 		}
 		stop(ErrRestart)
 		return api.Empty{}, nil
 	})
+}
+
+func (process *process) checkDisksAndSettings() error {
+	// A write that has failed is only a warning, but one that is stalled blocks execve.
+	if process.drain != nil && errors.Is(process.drain.saveState(), errDrainStalled) {
+		return errDrainStalled
+	}
+	if process.checkNextStart == nil {
+		return nil
+	}
+	return process.checkNextStart()
 }
 
 // Reexecute replaces the process by the binary that is now at its path, with the same arguments and

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -32,14 +33,16 @@ func ReadSessionVersion(ctx context.Context, path string) (api.SessionVersion, e
 	return reported.SessionVersion, nil
 }
 
-// checkNextSessionVersion refuses a return to a release without CheckParent.
+// checkNextSessionVersion refuses a return to a release without CheckParent, or one that would misread the VM store.
 func (process *process) checkNextSessionVersion(ctx context.Context) error {
-	if process.role == api.RoleRack {
-		return nil
-	}
 	next, err := ReadSessionVersion(ctx, os.Args[0])
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case process.role == api.RoleRack && next < admin.CurrentSessionVersion:
+		return errors.New("it is an earlier release, which would not restore every VM of the VM store")
+	case process.role == api.RoleRack:
+		return nil
 	}
 	return admin.CurrentSessionVersion.CheckRestart("the running "+string(process.role), next)
 }

@@ -3,6 +3,7 @@ package agenttest
 
 import (
 	"bytes"
+	"hash/crc32"
 	"math/rand/v2"
 	"sync"
 	"syscall"
@@ -46,10 +47,10 @@ type Disk struct {
 	healthyWriteCount int
 	// faultEnded is closed when fault changes.
 	faultEnded chan struct{}
-	// bootCount invalidates the writes that a power loss has interrupted.
-	bootCount int
-	// pendingWrite is closed when the running write ends, also if its process has ended. It is nil without one.
-	pendingWrite chan struct{}
+	// mountCount invalidates the writes that a power loss or ReplaceFiles has interrupted.
+	mountCount int
+	// pendingWrites has a channel that is closed when the running write of each file ends, also if its process has ended, or nil.
+	pendingWrites [2]chan struct{}
 }
 
 type diskFile struct{ cached, durable []byte }
@@ -68,12 +69,12 @@ func (disk *Disk) SetFault(fault DiskFault, healthyWriteCount int) {
 func (disk *Disk) LosePower(random *rand.Rand) {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
-	disk.bootCount++
+	disk.mountCount++
 	keptShare := [...]float64{0, 0.5, 1}[random.IntN(3)]
 	for index := range disk.files {
 		file := &disk.files[index]
-		for offset := 0; offset < len(file.durable); offset += sectorSize {
-			end := min(offset+sectorSize, len(file.durable))
+		for offset := 0; offset < min(len(file.durable), len(file.cached)); offset += sectorSize {
+			end := min(offset+sectorSize, len(file.durable), len(file.cached))
 			if !bytes.Equal(file.durable[offset:end], file.cached[offset:end]) && random.Float64() < keptShare {
 				copy(file.durable[offset:end], file.cached[offset:end])
 			}
@@ -86,8 +87,25 @@ func (disk *Disk) LosePower(random *rand.Rand) {
 func (disk *Disk) EditFile(file vmstore.FileIndex, edit func(content []byte) []byte) {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
-	content := edit(disk.files[file].cached)
-	disk.files[file] = diskFile{cached: content, durable: bytes.Clone(content)}
+	cached, durable := edit(disk.files[file].cached), edit(disk.files[file].durable)
+	disk.files[file] = diskFile{cached: cached, durable: durable}
+}
+
+// CopyFiles returns what the medium holds.
+func (disk *Disk) CopyFiles() [2][]byte {
+	disk.mutex.Lock()
+	defer disk.mutex.Unlock()
+	return [2][]byte{bytes.Clone(disk.files[0].durable), bytes.Clone(disk.files[1].durable)}
+}
+
+// ReplaceFiles mounts a disk with a result of CopyFiles.
+func (disk *Disk) ReplaceFiles(contents [2][]byte) {
+	disk.mutex.Lock()
+	defer disk.mutex.Unlock()
+	disk.mountCount++
+	for index, content := range contents {
+		disk.files[index] = diskFile{cached: bytes.Clone(content), durable: bytes.Clone(content)}
+	}
 }
 
 // Open returns the access of one process. Its Close ends that process, whose blocked write may still complete.
@@ -114,18 +132,28 @@ func (disk *openDisk) ReadFile(file vmstore.FileIndex) ([]byte, error) {
 	return bytes.Clone(disk.files[file].cached), nil
 }
 
-func (disk *openDisk) GetFileSize(file vmstore.FileIndex) int {
+func (disk *openDisk) CheckFile(file vmstore.FileIndex, minSize, start, end int, checksum uint32) error {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
-	return len(disk.files[file].cached)
+	if content := disk.files[file].cached; len(content) < max(minSize, end) || crc32.Checksum(content[start:end], crc32.MakeTable(crc32.Castagnoli)) != checksum {
+		return vmstore.ErrChanged
+	}
+	return nil
+}
+
+// diskWrite extends file to at least minSize, and writes content at offset.
+type diskWrite struct {
+	file              vmstore.FileIndex
+	minSize, offset   int
+	expected, content []byte
 }
 
 func (disk *openDisk) ExtendFile(file vmstore.FileIndex, size int) error {
-	return disk.changeFile(file, size, func([]byte) {})
+	return disk.changeFile(diskWrite{file: file, minSize: size})
 }
 
-func (disk *openDisk) WriteFile(file vmstore.FileIndex, offset int, content []byte) error {
-	return disk.changeFile(file, offset+len(content), func(cached []byte) { copy(cached[offset:], content) })
+func (disk *openDisk) WriteFile(file vmstore.FileIndex, offset int, expected, content []byte) error {
+	return disk.changeFile(diskWrite{file: file, minSize: offset + len(content), offset: offset, expected: expected, content: content})
 }
 
 // waitUnlocked needs the mutex.
@@ -136,9 +164,9 @@ func (disk *Disk) waitUnlocked(event chan struct{}) {
 }
 
 // changeFile returns at Close, which does not end a write that has begun.
-func (disk *openDisk) changeFile(index vmstore.FileIndex, minSize int, change func(cached []byte)) error {
+func (disk *openDisk) changeFile(write diskWrite) error {
 	result := make(chan error, 1)
-	go func() { result <- disk.runWrite(index, minSize, change) }()
+	go func() { result <- disk.runWrite(write) }()
 	select {
 	case err := <-result:
 		return err
@@ -147,21 +175,22 @@ func (disk *openDisk) changeFile(index vmstore.FileIndex, minSize int, change fu
 	}
 }
 
-func (disk *openDisk) runWrite(index vmstore.FileIndex, minSize int, change func(cached []byte)) error {
+func (disk *openDisk) runWrite(write diskWrite) error {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
-	for disk.pendingWrite != nil {
-		disk.waitUnlocked(disk.pendingWrite)
+	pending := &disk.pendingWrites[write.file]
+	for *pending != nil {
+		disk.waitUnlocked(*pending)
 	}
 	if disk.isClosed {
 		return vmstore.ErrClosed
 	}
-	disk.pendingWrite = make(chan struct{})
+	*pending = make(chan struct{})
 	defer func() {
-		close(disk.pendingWrite)
-		disk.pendingWrite = nil
+		close(*pending)
+		*pending = nil
 	}()
-	file, fault, bootCount := &disk.files[index], disk.fault, disk.bootCount
+	file, fault, mountCount := &disk.files[write.file], disk.fault, disk.mountCount
 	if disk.healthyWriteCount > 0 {
 		disk.healthyWriteCount, fault = disk.healthyWriteCount-1, Healthy
 	}
@@ -169,20 +198,26 @@ func (disk *openDisk) runWrite(index vmstore.FileIndex, minSize int, change func
 		disk.waitUnlocked(disk.faultEnded)
 	}
 	switch {
-	case bootCount != disk.bootCount:
+	case mountCount != disk.mountCount:
 		return syscall.EIO
 	case fault == ReadOnly:
 		return syscall.EROFS
-	case fault == Full && minSize > len(file.cached):
+	case !bytes.HasPrefix(file.cached[min(write.offset, len(file.cached)):], write.expected):
+		return vmstore.ErrChanged
+	case fault == Full && write.minSize > len(file.cached):
 		return syscall.ENOSPC
 	}
-	file.cached = append(file.cached, make([]byte, max(0, minSize-len(file.cached)))...)
-	if change(file.cached); fault == StalledSync {
+	file.cached = append(file.cached, make([]byte, max(0, write.minSize-len(file.cached)))...)
+	if copy(file.cached[write.offset:], write.content); fault == StalledSync {
 		disk.waitUnlocked(disk.faultEnded)
 	}
-	if fault == FailingSync || bootCount != disk.bootCount {
+	if fault == FailingSync || mountCount != disk.mountCount {
 		return syscall.EIO
 	}
-	file.durable = append(file.durable[:0], file.cached...)
+	// Linux marks the pages of a failed sync as clean, so no later sync writes them.
+	file.durable = append(file.durable, make([]byte, max(0, len(file.cached)-len(file.durable)))...)
+	if end := write.offset + len(write.content); end <= len(file.cached) {
+		copy(file.durable[write.offset:end], file.cached[write.offset:end])
+	}
 	return nil
 }

@@ -2,8 +2,10 @@ package vmstore
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -44,9 +46,24 @@ func (current *batch) encodePayload() []byte {
 	return payload
 }
 
-func (current *batch) write() error {
+// maxAttemptCount lets a batch continue after a rewrite of the files.
+const maxAttemptCount = 2
+
+func (current *batch) write() (err error) {
+	for range maxAttemptCount {
+		if err = current.writeOnce(); !errors.Is(err, ErrChanged) && !errors.Is(err, errAbandoned) {
+			break
+		}
+	}
+	return err
+}
+
+func (current *batch) writeOnce() error {
 	files := &current.store.files
-	files.checkFiles()
+	// A snapshot relies on the file that it overwrites last, and a restart on both.
+	if !files.canAppend(len(current.encodePayload())) || slices.ContainsFunc(current.requests, func(call *request) bool { return call.isCheck }) {
+		files.checkFiles(true)
+	}
 	if err := current.reserveCapacity(); err != nil {
 		return err
 	}
@@ -57,16 +74,47 @@ func (current *batch) write() error {
 			return err
 		}
 	}
-	for payload := current.encodePayload(); len(payload) > 0; {
+	var staged []byte
+	for payload := current.encodePayload(); len(payload) != len(staged); payload = current.encodePayload() {
 		if err := files.stageFrame(payload); err != nil {
 			return err
 		}
-		stagedSize := len(payload)
-		if payload = current.encodePayload(); len(payload) == stagedSize {
-			return files.commitFrame(payload)
+		if staged = payload; len(staged) == 0 {
+			break
+		}
+		if abandoned := current.beginCommit(); abandoned != nil {
+			isRevoked, err := files.commitFrame(staged, abandoned)
+			if isRevoked {
+				current.endCommit()
+			}
+			return err
 		}
 	}
 	return nil
+}
+
+// beginCommit returns nil if a call of the staged frame has failed. Otherwise the channel is closed when one fails.
+func (current *batch) beginCommit() <-chan struct{} {
+	current.store.mutex.Lock()
+	defer current.store.mutex.Unlock()
+	if slices.ContainsFunc(current.committed, (*request).isDone) {
+		return nil
+	}
+	abandoned := make(chan struct{})
+	abandon := sync.OnceFunc(func() { close(abandoned) })
+	for _, call := range current.committed {
+		call.abandon = abandon
+	}
+	return abandoned
+}
+
+// endCommit follows the revocation of the frame.
+func (current *batch) endCommit() {
+	current.store.mutex.Lock()
+	defer current.store.mutex.Unlock()
+	for _, call := range current.committed {
+		call.abandon = nil
+	}
 }
 
 // reserveCapacity makes room for a snapshot and the batch. Without space for twice that, it refuses the commits that add a
@@ -76,7 +124,7 @@ func (current *batch) reserveCapacity() error {
 	getRequiredSize := func() int {
 		store.mutex.Lock()
 		defer store.mutex.Unlock()
-		return 2*frameHeaderSize + store.recordBytes + len(current.encodePayload()) - len(current.puts)
+		return getFrameSize(storeIDSize+store.recordBytes) + getFrameSize(len(current.encodePayload())-len(current.puts)) + frameHeaderSize
 	}
 	capacity := minCapacity
 	for requiredSize := getRequiredSize(); capacity < 2*requiredSize; {
@@ -108,10 +156,13 @@ func (store *Store) encodeSnapshot() []byte {
 
 // finish passes the result of write to the callers.
 func (current *batch) finish(err error) {
-	store := current.store
+	store, checkErr := current.store, err
+	if err != nil && slices.ContainsFunc(current.requests, func(call *request) bool { return call.isCheck }) {
+		checkErr = store.files.checkReadable()
+	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	store.batchStartedAt = time.Time{}
+	store.batchStartedAt, store.failure = time.Time{}, err
 	if err == nil {
 		maps.DeleteFunc(store.unsavedKeys, func(_ string, putNumber uint64) bool { return putNumber <= current.putCount })
 		for _, call := range current.committed {
@@ -126,6 +177,9 @@ func (current *batch) finish(err error) {
 		}
 	}
 	for _, call := range current.requests {
+		if call.isCheck {
+			call.finish(checkErr)
+		}
 		call.finish(err)
 	}
 }

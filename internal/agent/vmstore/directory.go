@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,26 +14,65 @@ import (
 // ErrLocked means that another process has the directory open.
 var ErrLocked = errors.New("another rack process uses it")
 
-// Directory is the Disk of a rack process. It reads the files itself, and a child process writes them.
+// Directory is the Disk of a rack process. From the first ExtendFile on, only a child process accesses the files.
 type Directory struct {
-	path   string
-	lock   *os.File
-	writer writerProcess
+	path, mountPoint string
+	writer           writerProcess
+	isWriting        bool
+
+	// mutex guards the remaining fields, and is not held during a call that can wait for the disk.
+	mutex sync.Mutex
+	// lock is nil while the file system has failed, so that it can be unmounted. lockedInfo identifies its directory.
+	lock       *os.File
+	lockedInfo fs.FileInfo
+	isClosed   bool
 }
 
 // OpenDirectory locks an existing directory until Close.
 func OpenDirectory(path string) (*Directory, error) {
-	lock, err := os.Open(path)
+	mountPoint, err := findMountPoint(path)
+	directory := &Directory{path: path, mountPoint: mountPoint}
+	if err == nil {
+		err = directory.acquireLock()
+	}
 	if err != nil {
 		return nil, err
+	}
+	return directory, nil
+}
+
+// GetMountPoint returns where the file system of the directory was mounted at OpenDirectory.
+func (directory *Directory) GetMountPoint() string { return directory.mountPoint }
+
+// acquireLock locks the directory that now has the path, unless it holds that lock.
+func (directory *Directory) acquireLock() error {
+	lock, err := os.Open(directory.path)
+	if err != nil {
+		return err
+	}
+	info, err := lock.Stat()
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	if err != nil || directory.isClosed || directory.lock != nil && os.SameFile(info, directory.lockedInfo) {
+		return errors.Join(err, lock.Close())
 	}
 	if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
 		err = ErrLocked
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), lock.Close())
+		return errors.Join(fmt.Errorf("lock %s: %w", directory.path, err), lock.Close())
 	}
-	return &Directory{path: path, lock: lock}, nil
+	directory.releaseLock()
+	directory.lock, directory.lockedInfo = lock, info
+	return nil
+}
+
+// releaseLock needs the mutex.
+func (directory *Directory) releaseLock() {
+	if lock := directory.lock; lock != nil {
+		// A child process that has not reached execve shares the descriptor.
+		_, _, directory.lock = unix.Flock(int(lock.Fd()), unix.LOCK_UN), lock.Close(), nil
+	}
 }
 
 func getFilePath(directory string, file FileIndex) string {
@@ -49,32 +89,44 @@ func HasFiles(directory string) bool {
 	return false
 }
 
+func (directory *Directory) runOperation(file FileIndex, operation fileOperation) ([]byte, error) {
+	operation.Path, operation.MountPoint = getFilePath(directory.path, file), directory.mountPoint
+	if !directory.isWriting {
+		return operation.run()
+	}
+	return directory.writer.runOperation(operation)
+}
+
 // ReadFile implements Disk.
 func (directory *Directory) ReadFile(file FileIndex) ([]byte, error) {
-	content, err := os.ReadFile(getFilePath(directory.path, file))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return content, err
+	return directory.runOperation(file, fileOperation{Kind: readOperation})
 }
 
-// GetFileSize implements Disk.
-func (directory *Directory) GetFileSize(file FileIndex) int {
-	info, err := os.Stat(getFilePath(directory.path, file))
-	if err != nil {
-		return 0
-	}
-	return int(info.Size())
+// CheckFile implements Disk.
+func (directory *Directory) CheckFile(file FileIndex, minSize, start, end int, checksum uint32) error {
+	_, err := directory.runOperation(file, fileOperation{Kind: checkOperation, Size: minSize, Offset: start, End: end, Checksum: checksum})
+	return err
 }
 
-// ExtendFile implements Disk.
+// ExtendFile implements Disk. It precedes the writes that follow any error, so it also renews the lock.
 func (directory *Directory) ExtendFile(file FileIndex, size int) error {
-	return directory.writer.runOperation(fileOperation{Path: getFilePath(directory.path, file), Size: size})
+	directory.isWriting = true
+	_, err := directory.runOperation(file, fileOperation{Kind: extendOperation, Size: size})
+	if err == nil {
+		return directory.acquireLock()
+	}
+	if errors.Is(err, unix.EIO) || errors.Is(err, unix.EROFS) || errors.Is(err, ErrUnmounted) {
+		directory.mutex.Lock()
+		defer directory.mutex.Unlock()
+		directory.releaseLock()
+	}
+	return err
 }
 
 // WriteFile implements Disk.
-func (directory *Directory) WriteFile(file FileIndex, offset int, content []byte) error {
-	return directory.writer.runOperation(fileOperation{Path: getFilePath(directory.path, file), Offset: offset, Content: content})
+func (directory *Directory) WriteFile(file FileIndex, offset int, expected, content []byte) error {
+	_, err := directory.runOperation(file, fileOperation{Kind: writeOperation, Offset: offset, Expected: expected, Content: content})
+	return err
 }
 
 // RemoveStore deletes the files of a store that is not open, and keeps directory.
@@ -89,7 +141,7 @@ func RemoveStore(directory string) (err error) {
 
 // RemoveFiles deletes the store, and the directory if that has nothing else.
 func (directory *Directory) RemoveFiles() error {
-	err := errors.Join(RemoveStore(directory.path), directory.lock.Sync())
+	err := errors.Join(RemoveStore(directory.path), syncDirectory(directory.path))
 	_ = unix.Rmdir(directory.path) // It may have other entries, or be a mount point.
 	return err
 }
@@ -97,6 +149,8 @@ func (directory *Directory) RemoveFiles() error {
 // Close implements Disk.
 func (directory *Directory) Close() {
 	directory.writer.stop()
-	// A child process that has not reached execve shares the descriptor.
-	_, _ = unix.Flock(int(directory.lock.Fd()), unix.LOCK_UN), directory.lock.Close()
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	directory.isClosed = true
+	directory.releaseLock()
 }

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -18,12 +20,16 @@ const (
 	Timeout = 2 * time.Second
 	// checkInterval is how soon an idle store repeats a failed write, or replaces a deleted file.
 	checkInterval = time.Second
+	// scrubRate is the number of bytes per checkInterval at which an idle store verifies its whole log.
+	scrubRate = 1 << 20
 )
 
 // The errors of Commit and Flush, besides those of the Disk.
 var (
 	ErrStalled = fmt.Errorf("the disk has not completed a write within %v", Timeout)
 	ErrClosed  = errors.New("the VM store is closed")
+	// ErrUnknownOutcome accompanies the error of a Commit whose value a later process may read.
+	ErrUnknownOutcome = errors.New("the change may take effect if the process ends before the disk recovers, and the call can be repeated")
 )
 
 // Store maps keys to values. Neither contains a newline, a key contains no space, and a nil value stands for no record.
@@ -45,12 +51,17 @@ type Store struct {
 	requests map[*request]struct{}
 	// batchStartedAt is zero while runWriter is idle.
 	batchStartedAt time.Time
+	// failure is the result of the last batch.
+	failure error
 }
 
-// request is a call of Commit, or of Flush if key is "".
+// request is a call of Commit, or of Flush or CheckReadable if key is "".
 type request struct {
-	key   string
-	value []byte
+	key     string
+	value   []byte
+	isCheck bool
+	// abandon is set under the store's mutex while secondFile may have the value.
+	abandon func()
 	// done is closed under the store's mutex, once err is final.
 	done chan struct{}
 	err  error
@@ -69,54 +80,91 @@ func isClosed(channel <-chan struct{}) bool {
 
 // finish needs the store's mutex. Only its first call has an effect.
 func (call *request) finish(err error) {
-	if !call.isDone() {
-		call.err = err
-		close(call.done)
+	if call.isDone() {
+		return
 	}
+	if call.err = err; err != nil && call.abandon != nil {
+		call.err = fmt.Errorf("%w: %w", err, ErrUnknownOutcome)
+		call.abandon()
+	}
+	close(call.done)
 }
 
-// Read returns the records on disk, or nil if that has no store.
-func Read(disk Disk) (map[string][]byte, error) {
-	_, records, err := readMirror(disk)
-	return records, err
+// Contents is the result of Read.
+type Contents struct {
+	// Records is nil if the disk has no store.
+	Records map[string][]byte
+	Version
+	// log is zero unless the records are on the disk that is opened.
+	log decodedLog
 }
 
-func readMirror(disk Disk) (files mirror, records map[string][]byte, err error) {
-	var contents [fileCount][]byte
-	var readErrors [fileCount]error
-	for file := range fileCount {
-		contents[file], readErrors[file] = disk.ReadFile(file)
+// Read returns the store on disk.
+func Read(disk Disk) (Contents, error) {
+	log, err := readLog(disk)
+	if log.frames == nil {
+		return Contents{Version: log.Version}, err
 	}
-	completeFile, decoded, err := selectFile(contents)
-	if decoded.generation == 0 {
-		return mirror{disk: disk, completeFile: completeFile}, nil, errors.Join(err, errors.Join(readErrors[:]...))
-	}
-	return mirror{disk: disk, generation: decoded.generation, completeFile: completeFile}, decoded.decodeRecords(), nil
+	contents := Contents{Records: map[string][]byte{}, Version: log.Version, log: log}
+	visitRecords(log.frames, func(key string, value []byte) {
+		if contents.Records[key] = value; value == nil {
+			delete(contents.Records, key)
+		}
+	})
+	return contents, nil
 }
 
-// Open reads the store on disk, and returns it with a copy of its records. If disk has none, it starts with the result of
-// importRecords. It does not wait for a write.
-func Open(disk Disk, importRecords func() (map[string][]byte, error), logger *slog.Logger) (*Store, map[string][]byte, error) {
-	files, records, err := readMirror(disk)
+// CopyForOtherDisk returns the argument with which Open moves the store.
+func (contents Contents) CopyForOtherDisk() Contents {
+	return Contents{Records: contents.Records, Version: contents.Version}
+}
+
+// Open continues the result of Read, or creates a store with the records of contents. It does not wait for a write.
+func Open(disk Disk, contents Contents, logger *slog.Logger) *Store {
 	store := &Store{
-		logger: logger, files: files, wakeup: make(chan struct{}, 1), closed: make(chan struct{}),
+		logger: logger, wakeup: make(chan struct{}, 1), closed: make(chan struct{}),
+		files:   mirror{disk: disk, Version: contents.Version, offset: contents.log.size, lastGeneration: contents.Generation},
 		records: map[string][]byte{}, unsavedKeys: map[string]uint64{}, requests: map[*request]struct{}{},
 	}
-	if err == nil && records == nil {
-		// No record has the empty key, which makes Flush wait for the first snapshot.
-		store.unsavedKeys[""] = 0
-		records, err = importRecords()
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	for key, value := range records {
+	for key, value := range contents.Records {
 		store.setRecord(key, value)
+	}
+	// What was read may be only in the page cache, unless a later write shows that its sync has completed.
+	markUnsaved := func(key string, _ []byte) { store.unsavedKeys[key] = 0 }
+	switch log := contents.log; {
+	case log.frames == nil:
+		if contents.Version == (Version{}) {
+			// The generations of two stores differ too, so an end mark identifies its store.
+			store.files.ID, store.files.lastGeneration = rand.Uint64()|1, MinGeneration+rand.Uint64N(revocationFlag/2)
+		}
+		// No record has the empty key, which makes Flush wait for the first snapshot.
+		markUnsaved("", nil)
+	case !log.isMirrored:
+		logger.Warn("one file of the VM store is damaged or behind, and is repaired from the other")
+		fallthrough
+	case len(log.frames) > 1:
+		visitRecords(log.frames[len(log.frames)-1:], markUnsaved)
+	}
+	if staged := contents.log.staged; staged != nil {
+		// The previous process's child may still commit it.
+		visitRecords([][]byte{staged}, markUnsaved)
 	}
 	// The first snapshot repairs a damaged file, and outranks a write that the previous process has abandoned.
 	store.wakeWriter()
 	go store.runWriter()
-	return store, records, nil
+	return store
+}
+
+// GetID returns Version.ID.
+func (store *Store) GetID() uint64 { return store.files.ID }
+
+// CopyRecords returns the records whose key isSelected accepts.
+func (store *Store) CopyRecords(isSelected func(key string) bool) map[string][]byte {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	records := maps.Clone(store.records)
+	maps.DeleteFunc(records, func(key string, _ []byte) bool { return !isSelected(key) })
+	return records
 }
 
 // setRecord needs the mutex.
@@ -151,8 +199,8 @@ func (store *Store) PutAll(records map[string][]byte) {
 	}
 }
 
-// Commit returns once value is durable. After an error the record is unchanged. Only if the disk stalls during the second
-// of the two writes, and the process ends before the stall, can the next process read value.
+// Commit returns once value is durable. After an error the record is unchanged, also for the next process unless the error is
+// ErrUnknownOutcome.
 func (store *Store) Commit(key string, value []byte) error {
 	return store.waitForBatch(context.Background(), &request{key: key, value: value}, func() bool { return true })
 }
@@ -169,13 +217,22 @@ func (store *Store) Flush(ctx context.Context, keys ...string) error {
 	})
 }
 
-// IsStalled reports whether the running write has exceeded Timeout. Meanwhile Commit and Flush fail at once.
-func (store *Store) IsStalled() bool {
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	return store.isStalledLocked()
+// CheckReadable repairs the files if it can. It fails unless the next process would then read every confirmed record.
+func (store *Store) CheckReadable() error {
+	return store.waitForBatch(context.Background(), &request{isCheck: true}, func() bool { return true })
 }
 
+// GetFailure returns ErrStalled, or the error of the last write.
+func (store *Store) GetFailure() error {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if store.isStalledLocked() {
+		return ErrStalled
+	}
+	return store.failure
+}
+
+// isStalledLocked reports whether the running operation has exceeded Timeout. Meanwhile each call fails at once.
 func (store *Store) isStalledLocked() bool {
 	return !store.batchStartedAt.IsZero() && time.Since(store.batchStartedAt) >= Timeout
 }
@@ -216,13 +273,25 @@ func (store *Store) Close() {
 	store.files.disk.Close()
 }
 
+// checkIdleFiles reports whether the files are intact. It counts as a batch, so that a stall is noticed.
+func (store *Store) checkIdleFiles(checkCount int) bool {
+	setStartTime := func(startedAt time.Time) {
+		store.mutex.Lock()
+		defer store.mutex.Unlock()
+		store.batchStartedAt = startedAt
+	}
+	setStartTime(time.Now())
+	defer setStartTime(time.Time{})
+	return store.files.checkFiles(checkCount%(1+store.files.offset/scrubRate) == 0)
+}
+
 func (store *Store) runWriter() {
 	var lastErr error
-	for {
+	for checkCount := 0; ; {
 		select {
 		case <-store.wakeup:
 		case <-time.After(checkInterval):
-			if lastErr == nil && store.files.checkFiles() {
+			if checkCount++; lastErr == nil && store.checkIdleFiles(checkCount) {
 				continue
 			}
 		case <-store.closed:

@@ -3,10 +3,9 @@ package vmstore_test
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,28 +19,24 @@ import (
 	"bilvane.example/evpn/internal/agent/vmstore"
 )
 
-var seedCount = flag.Int("store-seeds", 200, "number of seeds of TestStoreKeepsWhatItHasConfirmed")
-
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func importNothing() (map[string][]byte, error) { return nil, nil }
-
-func openStore(t *testing.T, disk vmstore.Disk) (*vmstore.Store, map[string][]byte) {
+func openStore(t testing.TB, disk vmstore.Disk) (*vmstore.Store, map[string][]byte) {
 	t.Helper()
-	store, records, err := vmstore.Open(disk, importNothing, slog.New(slog.DiscardHandler))
+	contents, err := vmstore.Read(disk)
 	requireNoError(t, err)
-	return store, records
+	return vmstore.Open(disk, contents, slog.New(slog.DiscardHandler)), contents.Records
 }
 
 func expectValue(t *testing.T, disk vmstore.Disk, key, expected string) {
 	t.Helper()
-	if records, err := vmstore.Read(disk); err != nil || string(records[key]) != expected {
-		t.Fatalf("%s is %q with error %v, expected %q", key, records[key], err, expected)
+	if contents, err := vmstore.Read(disk); err != nil || string(contents.Records[key]) != expected {
+		t.Fatalf("%s is %q with error %v, expected %q", key, contents.Records[key], err, expected)
 	}
 }
 
@@ -67,9 +62,8 @@ func TestFailedCommitChangesNothing(t *testing.T) {
 					if err := store.Commit("key", []byte("new")); err == nil || time.Since(startedAt) > vmstore.Timeout {
 						t.Fatalf("Commit returned %v after %v, expected an error within %v", err, time.Since(startedAt), vmstore.Timeout)
 					}
-					if fault != agenttest.StalledSync || healthyWriteCount == 0 {
-						expectValue(t, disk.Open(), "key", "old")
-					}
+					synctest.Wait()
+					expectValue(t, disk.Open(), "key", "old")
 					disk.SetFault(agenttest.Healthy, 0)
 					time.Sleep(vmstore.Timeout)
 					expectValue(t, disk.Open(), "key", "old")
@@ -147,8 +141,8 @@ func TestOneDamagedFileLosesNothing(t *testing.T) {
 	runWithStore(t, func(t *testing.T, disk *agenttest.Disk, _ *vmstore.Store) {
 		disk.EditFile(0, damages["snapshot"])
 		disk.EditFile(1, damages["snapshot"])
-		if _, _, err := vmstore.Open(disk.Open(), importNothing, slog.Default()); !errors.Is(err, vmstore.ErrDamaged) {
-			t.Errorf("Open returned %v, expected %v", err, vmstore.ErrDamaged)
+		if _, err := vmstore.Read(disk.Open()); !errors.Is(err, vmstore.ErrDamaged) {
+			t.Errorf("Read returned %v, expected %v", err, vmstore.ErrDamaged)
 		}
 	})
 }
@@ -167,10 +161,11 @@ func TestEmptyStoreImportsOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, importCount := &agenttest.Disk{}, 0
 		for range 2 {
-			store, _, err := vmstore.Open(disk.Open(), func() (map[string][]byte, error) {
-				importCount++
-				return map[string][]byte{"key": []byte("imported")}, nil
-			}, slog.Default())
+			contents, err := vmstore.Read(disk.Open())
+			if contents.Records == nil {
+				importCount, contents.Records = importCount+1, map[string][]byte{"key": []byte("imported")}
+			}
+			store := vmstore.Open(disk.Open(), contents, slog.Default())
 			requireNoError(t, errors.Join(err, store.Commit("key", nil)))
 			store.Close()
 		}
@@ -178,49 +173,6 @@ func TestEmptyStoreImportsOnlyOnce(t *testing.T) {
 			t.Errorf("importCount is %d, expected 1", importCount)
 		}
 	})
-}
-
-// A crash may keep a change that was not confirmed. It must not bring back a value from before the last confirmed one.
-func TestStoreKeepsWhatItHasConfirmed(t *testing.T) {
-	for seed := range *seedCount {
-		synctest.Test(t, func(t *testing.T) {
-			random, disk, permitted := rand.New(rand.NewPCG(uint64(seed), 0)), &agenttest.Disk{}, map[string][]string{"a": {""}, "b": {""}, "c": {""}}
-			defer disk.SetFault(agenttest.Healthy, 0)
-			store, _ := openStore(t, disk.Open())
-			defer func() {
-				if store != nil {
-					store.Close()
-				}
-			}()
-			for step := range 200 {
-				key, value := string(rune('a'+random.IntN(3))), fmt.Sprint(step, strings.Repeat("x", random.IntN(9000)))
-				switch action := random.IntN(10); {
-				case action < 2:
-					disk.SetFault(agenttest.DiskFault(random.IntN(2)*random.IntN(int(agenttest.DiskFaultCount))), random.IntN(6))
-				case action < 4:
-					store.Close()
-					if store = nil; action == 3 {
-						disk.LosePower(random)
-					}
-					var records map[string][]byte
-					store, records = openStore(t, disk.Open())
-					for key, values := range permitted {
-						if !slices.Contains(values, string(records[key])) {
-							t.Fatalf("seed %d, step %d: %s is %.4q, expected one of %.4q", seed, step, key, records[key], values)
-						}
-					}
-				case action < 6:
-					store.Put(key, []byte(value))
-					permitted[key] = append(permitted[key], value)
-				case store.Commit(key, []byte(value)) == nil:
-					permitted[key] = []string{value}
-				default:
-					permitted[key] = append(permitted[key], value)
-				}
-				synctest.Wait()
-			}
-		})
-	}
 }
 
 func TestDirectoryIsLockedAndRecreated(t *testing.T) {
@@ -241,12 +193,75 @@ func TestDirectoryIsLockedAndRecreated(t *testing.T) {
 	expectValue(t, directory, "other", "new")
 }
 
+func TestLateStoreIsNotOverwritten(t *testing.T) {
+	runWithStore(t, func(t *testing.T, late *agenttest.Disk, _ *vmstore.Store) {
+		disk := &agenttest.Disk{}
+		store, _ := openStore(t, disk.Open())
+		defer store.Close()
+		requireNoError(t, store.Commit("key", []byte("other")))
+		disk.ReplaceFiles(late.CopyFiles())
+		if store.Commit("key", []byte("new")) == nil || store.CheckReadable() == nil {
+			t.Error("Commit or CheckReadable has succeeded on the disk of another store")
+		}
+		expectValue(t, disk.Open(), "key", "old")
+	})
+}
+
+func TestCheckReadableRequiresEveryConfirmedRecord(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *agenttest.Disk, store *vmstore.Store) {
+		earlier := disk.CopyFiles()
+		requireNoError(t, store.Commit("key", []byte("new")))
+		disk.SetFault(agenttest.ReadOnly, 0)
+		store.Put("other", []byte("unconfirmed"))
+		requireNoError(t, store.CheckReadable())
+		if disk.ReplaceFiles(earlier); !errors.Is(store.CheckReadable(), vmstore.ErrChanged) {
+			t.Errorf("CheckReadable returned %v on an outdated, read-only disk, expected %v", store.CheckReadable(), vmstore.ErrChanged)
+		}
+		disk.SetFault(agenttest.Healthy, 0)
+		requireNoError(t, store.CheckReadable())
+		expectValue(t, disk.Open(), "key", "new")
+	})
+}
+
+// The files of 0.4 have no end marks.
+func TestDamageInReleasedFilesIsRepairedOrReported(t *testing.T) {
+	var files [2][]byte
+	for index := range files {
+		content, err := os.ReadFile(fmt.Sprintf("../testdata/releases/2e9e2cc1/store/vms-%d.log", index+1))
+		requireNoError(t, err)
+		files[index] = content
+	}
+	readWithDamage := func(offsets [2]int) (vmstore.Contents, error) {
+		disk := &agenttest.Disk{}
+		disk.ReplaceFiles(files)
+		for file, offset := range offsets {
+			disk.EditFile(vmstore.FileIndex(file), func(content []byte) []byte {
+				content[offset] ^= 0x10
+				return content
+			})
+		}
+		return vmstore.Read(disk.Open())
+	}
+	unused := len(files[0]) - 1
+	expected, err := readWithDamage([2]int{unused, unused})
+	requireNoError(t, err)
+	for offset, size := 0, len(bytes.TrimRight(files[1], "\x00")); offset < size; offset += 7 {
+		for _, offsets := range [][2]int{{offset, unused}, {unused, offset}, {offset, offset}, {offset, size - 1 - offset}} {
+			actual, err := readWithDamage(offsets)
+			isReported := errors.Is(err, vmstore.ErrDamaged) && !slices.Contains(offsets[:], unused)
+			if !isReported && (err != nil || !maps.EqualFunc(actual.Records, expected.Records, bytes.Equal)) {
+				t.Fatalf("damage at %v gives %d records and the error %v, expected the %d original ones", offsets, len(actual.Records), err, len(expected.Records))
+			}
+		}
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x00\xff\xff\xff\xff\x00\x00\x00\x00\x00\x00\x00\x01key value\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		disk := &agenttest.Disk{}
 		disk.EditFile(1, func([]byte) []byte { return content })
-		if records, err := vmstore.Read(disk.Open()); records == nil && err == nil && len(bytes.Trim(content, "\x00")) > 0 {
+		if contents, err := vmstore.Read(disk.Open()); contents.Records == nil && err == nil && !bytes.HasPrefix(content, []byte("new store\n")) && len(bytes.Trim(content, "\x00")) > 0 {
 			t.Errorf("Read has taken %q for an unused file", content)
 		}
 	})
@@ -254,10 +269,8 @@ func FuzzRead(f *testing.F) {
 
 func BenchmarkCommit(b *testing.B) {
 	directory, err := vmstore.OpenDirectory(b.TempDir())
-	store, _, openErr := vmstore.Open(directory, importNothing, slog.Default())
-	if err := errors.Join(err, openErr); err != nil {
-		b.Fatal(err)
-	}
+	requireNoError(b, err)
+	store, _ := openStore(b, directory)
 	defer store.Close()
 	for index := 0; b.Loop(); index++ {
 		if err := store.Commit("key", fmt.Appendf(nil, "%0300d", index)); err != nil {

@@ -8,8 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 )
 
 // A thread that waits for a stalled disk cannot be killed, so its process can neither exit nor call execve. Therefore a child
-// process does the writes.
+// process does the reads and writes.
 
 const (
 	// writerName is argument 0 of the child process, which runs the parent's executable.
@@ -35,14 +36,28 @@ func init() {
 	}
 }
 
-// fileOperation is Disk.ExtendFile if Size is not zero, and otherwise Disk.WriteFile.
-type fileOperation struct {
-	Path         string
-	Size, Offset int
-	Content      []byte
+// operationResult answers the fileOperation with ID.
+type operationResult struct {
+	ID      uint64
+	Content []byte
+	// Message is empty after a success. Causes has the index of each of relayedErrors that the error matches.
+	Message string
+	Causes  []int
 }
 
-// serveOperations answers each fileOperation with its error text, and returns at the end of input, also during an operation.
+// relayedErrors keep their identity in the parent.
+var relayedErrors = []error{ErrChanged, ErrUnmounted, unix.EIO, unix.EROFS}
+
+// childError is the error of an operationResult.
+type childError struct{ result operationResult }
+
+func (failure childError) Error() string { return failure.result.Message }
+
+func (failure childError) Is(target error) bool {
+	return slices.Contains(failure.result.Causes, slices.Index(relayedErrors, target))
+}
+
+// serveOperations answers each fileOperation, and returns at the end of input, also during an operation.
 func serveOperations(input io.Reader, output io.Writer) {
 	decoder, encoder := gob.NewDecoder(input), gob.NewEncoder(output)
 	for {
@@ -50,72 +65,20 @@ func serveOperations(input io.Reader, output io.Writer) {
 		if decoder.Decode(&operation) != nil {
 			return
 		}
-		// The parent waits for each response before its next request.
 		go func() {
-			message := ""
-			if err := operation.run(); err != nil {
-				message = err.Error()
+			content, err := operation.run()
+			result := operationResult{ID: operation.ID, Content: content}
+			if err != nil {
+				result.Message = err.Error()
 			}
-			_ = encoder.Encode(message) // The parent has ended.
+			for index, cause := range relayedErrors {
+				if errors.Is(err, cause) {
+					result.Causes = append(result.Causes, index)
+				}
+			}
+			_ = encoder.Encode(result) // The parent has ended.
 		}()
 	}
-}
-
-// run opens the file each time, so that it notices a deletion, and does not keep the file system from becoming read-only.
-func (operation *fileOperation) run() (err error) {
-	flags, directory := os.O_WRONLY, filepath.Dir(operation.Path)
-	if operation.Size > 0 {
-		if err := os.MkdirAll(directory, 0o700); err != nil {
-			return err
-		}
-		flags |= os.O_CREATE
-	}
-	file, err := os.OpenFile(operation.Path, flags, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	// The child of the previous rack process may still be in a write.
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); err != nil {
-		return os.NewSyscallError("flock", err)
-	}
-	if operation.Size > 0 {
-		return errors.Join(extendFile(file, int64(operation.Size)), syncDirectory(directory), syncDirectory(filepath.Dir(directory)))
-	}
-	if _, err := file.WriteAt(operation.Content, int64(operation.Offset)); err != nil {
-		return err
-	}
-	return os.NewSyscallError("fdatasync "+operation.Path, unix.Fdatasync(int(file.Fd())))
-}
-
-// extendFile keeps no partial extension, whose space the other file may need.
-func extendFile(file *os.File, size int64) error {
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if info.Size() < size {
-		err := os.NewSyscallError("fallocate "+file.Name(), unix.Fallocate(int(file.Fd()), 0, info.Size(), size-info.Size()))
-		if errors.Is(err, errors.ErrUnsupported) {
-			_, err = file.WriteAt(make([]byte, size-info.Size()), info.Size())
-		}
-		if err != nil {
-			return errors.Join(err, file.Truncate(info.Size()))
-		}
-	}
-	return file.Sync()
-}
-
-// syncDirectory skips a directory that this user may not read, or whose file system is read-only or has no sync.
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if errors.Is(err, os.ErrPermission) || errors.Is(err, unix.EROFS) || errors.Is(err, unix.EINVAL) {
-		return nil
-	}
-	return err
 }
 
 // writerProcess starts the child process on demand. The zero value has none.
@@ -128,7 +91,9 @@ type writerProcess struct {
 type childProcess struct {
 	command *exec.Cmd
 	encoder *gob.Encoder
-	decoder *gob.Decoder
+	lastID  atomic.Uint64
+	// results maps the ID of each running operation to its chan operationResult.
+	results sync.Map
 	exited  chan struct{}
 }
 
@@ -139,12 +104,25 @@ func startChild() (*childProcess, error) {
 	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
 		return nil, fmt.Errorf("start %s: %w", writerName, err)
 	}
-	child := &childProcess{command: command, encoder: gob.NewEncoder(input), decoder: gob.NewDecoder(output), exited: make(chan struct{})}
-	go func() {
-		_ = command.Wait() // runOperation reports the closed pipe.
-		close(child.exited)
-	}()
+	child := &childProcess{command: command, encoder: gob.NewEncoder(input), exited: make(chan struct{})}
+	go child.receiveResults(gob.NewDecoder(output))
 	return child, nil
+}
+
+func (child *childProcess) receiveResults(decoder *gob.Decoder) {
+	for {
+		var result operationResult
+		if decoder.Decode(&result) != nil {
+			break
+		}
+		waiting, _ := child.results.LoadAndDelete(result.ID)
+		if receiver, isWaiting := waiting.(chan operationResult); isWaiting {
+			receiver <- result
+		}
+	}
+	// runOperation reports the exit.
+	_, _ = child.command.Process.Kill(), child.command.Wait()
+	close(child.exited)
 }
 
 func (writer *writerProcess) getChild() (_ *childProcess, err error) {
@@ -159,22 +137,27 @@ func (writer *writerProcess) getChild() (_ *childProcess, err error) {
 	return writer.child, err
 }
 
-func (writer *writerProcess) runOperation(operation fileOperation) error {
+func (writer *writerProcess) runOperation(operation fileOperation) ([]byte, error) {
 	child, err := writer.getChild()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var message string
-	if err = child.encoder.Encode(operation); err == nil {
-		err = child.decoder.Decode(&message)
-	}
-	if err != nil {
+	receiver := make(chan operationResult, 1)
+	operation.ID = child.lastID.Add(1)
+	child.results.Store(operation.ID, receiver)
+	if err := child.encoder.Encode(operation); err != nil {
 		child.kill()
-		return fmt.Errorf("%s has ended: %w", writerName, err)
-	} else if message != "" {
-		return errors.New(message)
+		return nil, fmt.Errorf("%s has ended: %w", writerName, err)
 	}
-	return nil
+	select {
+	case result := <-receiver:
+		if result.Message != "" {
+			return nil, childError{result}
+		}
+		return result.Content, nil
+	case <-child.exited:
+		return nil, fmt.Errorf("%s has ended", writerName)
+	}
 }
 
 func (child *childProcess) kill() {

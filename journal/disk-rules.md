@@ -1,0 +1,56 @@
+# A disk holds what was confirmed, or the node says that it does not
+
+## Problem
+
+Testers (models) lost nothing in 92 rounds of power losses. They lost confirmed data by what an operator does next: a remount, a copy, a rollback, a restart. 18 scripts had five causes:
+a returned disk was identified by a name or a size; damage read as a shorter history; read was taken for synced; a start deleted; and a restart was not checked.
+
+## The VM store
+
+The files keep their names and their frames, so 0.4 still reads them. Three things are new: an end mark after the last frame, a store ID in the snapshot, and padding to 16 bytes.
+
+**Telling a damaged last frame from an uncommitted one.** Both leave a frame in the first file that the second lacks.
+
+| option | result |
+|---|---|
+| take every valid frame of either file | a call that fails on a disk that was already stalled would take effect at the next start. That is the common case of a stall |
+| look for the remains of the frame in the second file | misses a zeroed sector. It is kept for the files of 0.4, which have nothing better |
+| a third write that seals the frame | a third sync per call, and a stall in it has the same doubt |
+| an unsynced seal, trusted within one boot ID | a remount without a reboot loses the seal, and with it a confirmed frame |
+| **each write ends with an end mark, which the next frame overwrites** | no further sync. The second file now says that it has no further frame, and anything else there is damage |
+
+The mark also identifies the file. Each write passes the 16 bytes that it replaces, and the child process compares them on the descriptor that it writes to. A returned or rolled back disk therefore costs one snapshot, and the call succeeds.
+An idle store checks the mark each second, and the checksum of the whole log at 1 MiB/s.
+
+**A stall in the second write.** No protocol knows its outcome. The timeout now overwrites the frame's header in the first file with a revocation mark, which outranks the second file. That needs only the page cache to survive a restart.
+It is not awaited, so the error says that the outcome is unknown.
+
+**A repair** reads both files, writes the merged log over one that has its snapshot, and only then overwrites the other. Skipping that write when a file is complete is wrong: after a failed sync Linux keeps the pages, marked clean, so the file that reads as complete may not be on the disk.
+It costs a third write at each start and after each error, in the background.
+
+**An absent file system.** A rewrite below the mount point confirms calls that the next mount hides. If the process stops before that mount, nothing can find them again. So the store remembers its mount point, and calls fail until some file system is mounted there.
+A new, empty disk is accepted. One with another store's ID is not overwritten. The lock is released while the disk fails, because it kept `umount` from working.
+
+**Evidence outside `data_dir`.** The location files now have the mount point, the ID and the generation of the last move. A start refuses an unmounted disk, two emptied files, and an outdated copy whose successor is missing. A deleted directory still starts empty, with an error in the log: that is how a store is reset.
+Recording each start's generation would also find a restored copy of the directory. That was left out, because restoring a copy is deliberate.
+
+### What the model found
+
+`TestStoreKeepsWhatItHasConfirmed` and a unit test found five faults in the first draft. The scripts passed with the last four present.
+
+| seed | fault | change |
+|---|---|---|
+| below 200 | a power loss tore the revocation mark and the second file's header, each across two sectors | frames are padded, so a header is in one sector |
+| 809 | the previous process's child wrote its first snapshot late, with another random ID | the creation mark has the ID |
+| 1217 | a snapshot reached the disk without its end mark | no mark is needed while the other file has an older generation |
+| 2819 | a `Flush` confirmed a record that the previous child then overwrote | the keys of the last and the staged frame count as unsaved until the first snapshot |
+| a unit test | two new stores had the same generation and offset, so one's end mark fitted the other | the first generation is random |
+
+### Costs in availability
+
+A start fails where it used to continue with fewer VMs: with damage at the same frame of both files, or with a torn last frame beside a lost second file.
+A rack process with a failing disk is no longer settled or ready. Calls fail while its file system is unmounted.
+
+## The drain file
+
+A save compares the state with the file, not with a memory of it, so a restart rewrites a deleted or outdated one. A switch gains no periodic check; only a failed save has a timer.
