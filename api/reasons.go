@@ -39,6 +39,7 @@ const (
 	ReasonDiskFailing          ReasonKind = "disk_failing"
 	ReasonDiskBacklog          ReasonKind = "disk_backlog"
 	ReasonSegmentQuarantined   ReasonKind = "segment_quarantined"
+	ReasonMeshUnconfirmed      ReasonKind = "mesh_unconfirmed"
 )
 
 var reasonTemplates = map[ReasonKind]string{
@@ -68,6 +69,7 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonDevicesFailed:        "VMs in {rack} whose device has failed: {count}",
 	ReasonDiskBacklog:          "records not yet on disk: {count}",
 	ReasonSegmentQuarantined:   "VNI {vni} of {peer} is quarantined after repeated crashes",
+	ReasonMeshUnconfirmed:      "no vote on network calls until {peer} has stored the same mesh",
 }
 
 // IsRoutine reports whether kind is work in progress, which a healthy node has briefly whenever VMs move.

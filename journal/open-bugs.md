@@ -55,8 +55,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| Two sides give one VNI to different networks | `recovery/partition_gives_vni_to_two_networks` | |
-| A subnet is added to a deleted network | `recovery/subnet_is_added_to_deleted_network` | [a design limit](bugs/later-subnet-change-loses-to-earlier-one.md) |
 | The networks are lost with every copy | | no node has them. The simulator restores them, as an operator would |
 
 ## Third-party switches

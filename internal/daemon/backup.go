@@ -34,6 +34,7 @@ func (process *process) handleBackup(machine *reflector.Reflector, disk *store.S
 		if err != nil {
 			return err
 		}
+		defer func() { _ = process.driver.Do(func(fabric.Instant) { checkpoint.Cancel() }) }()
 		waitUntilStored := func() error { return process.waitForCheckpoint(ctx, machine, checkpoint) }
 		if err := waitUntilStored(); err != nil {
 			return err
@@ -48,7 +49,7 @@ func (process *process) waitForCheckpoint(ctx context.Context, machine *reflecto
 		isStored, err := callOnLoop(process, func(now fabric.Instant) (bool, error) {
 			isStored, err := checkpoint.CheckStored()
 			if !isStored && err == nil && time.Now().After(deadline) {
-				err = fmt.Errorf("the store may still lack addresses after %v: %v", checkpointTimeout, machine.GetStatus(now).Reasons)
+				err = fmt.Errorf("the store may still lack records after %v: %v", checkpointTimeout, machine.GetStatus(now).Reasons)
 			}
 			return isStored, err
 		})

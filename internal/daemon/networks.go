@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"bilvane.example/evpn/api"
@@ -20,42 +19,31 @@ const minNetworkPollInterval, maxNetworkPollInterval = 250 * time.Microsecond, 5
 
 func (process *process) handleNetworkChanges(machine *reflector.Reflector) {
 	admin.Handle(process.admin, api.CreateNetwork, func(ctx context.Context, request api.CreateNetworkRequest) (api.Network, error) {
-		return process.changeNetwork(ctx, machine, request.Name, request.IsForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-			return table.PlanNetwork(at, &vrf.Network{Name: request.Name, VNI: request.VNI}, rand.Uint64)
-		})
+		return process.changeNetwork(ctx, machine.NewNetworkChange(vrf.Call{Operation: vrf.CreateNetwork, Network: request.Name, VNI: request.VNI}, request.IsForced))
 	})
 	admin.Handle(process.admin, api.AddSubnet, func(ctx context.Context, request api.AddSubnetRequest) (api.Network, error) {
-		return process.changeNetwork(ctx, machine, request.Network, request.IsForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-			return table.PlanSubnet(at, request.Network, request.VNI, &vrf.Subnet{Gateways: request.Gateways, HasDHCP: request.HasDHCP, DNS: request.DNS})
-		})
+		subnet := vrf.Subnet{Gateways: request.Gateways, HasDHCP: request.HasDHCP, DNS: request.DNS}
+		return process.changeNetwork(ctx, machine.NewNetworkChange(vrf.Call{Operation: vrf.AddSubnet, Network: request.Network, VNI: request.VNI, Subnet: subnet}, request.IsForced))
 	})
 	admin.Handle(process.admin, api.RemoveSubnet, func(ctx context.Context, request api.RemoveSubnetRequest) (api.Network, error) {
-		return process.changeNetwork(ctx, machine, request.Network, request.IsForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-			return table.PlanSubnetRemoval(at, request.Network, request.VNI)
-		})
+		return process.changeNetwork(ctx, machine.NewNetworkChange(vrf.Call{Operation: vrf.RemoveSubnet, Network: request.Network, VNI: request.VNI}, request.IsForced))
 	})
 	admin.Handle(process.admin, api.DeleteNetwork, func(ctx context.Context, request api.NetworkName) (api.Empty, error) {
-		_, err := process.changeNetwork(ctx, machine, request.Network, request.IsForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-			return table.PlanNetworkDeletion(at, request.Network)
-		})
+		_, err := process.changeNetwork(ctx, machine.NewNetworkChange(vrf.Call{Operation: vrf.DeleteNetwork, Network: request.Network}, request.IsForced))
 		return api.Empty{}, err
 	})
 }
 
-// changeNetwork returns the network name, if that exists, once the result of plan is durable.
-func (process *process) changeNetwork(ctx context.Context, machine *reflector.Reflector, name string, isForced bool, plan reflector.NetworkPlan) (api.Network, error) {
-	change := machine.NewNetworkChange(plan, isForced)
+// changeNetwork returns the network of change once that has succeeded.
+func (process *process) changeNetwork(ctx context.Context, change *reflector.NetworkChange) (api.Network, error) {
+	// Do fails only during shutdown, which ends the change too.
+	defer func() { _ = process.driver.Do(func(fabric.Instant) { change.Cancel() }) }()
 	for startedAt := time.Now(); ctx.Err() == nil; time.Sleep(min(max(time.Since(startedAt)/4, minNetworkPollInterval), maxNetworkPollInterval)) {
 		network, err := callOnLoop(process, func(now fabric.Instant) (network api.Network, err error) {
 			if err = change.Advance(now); err != nil {
 				return network, err
 			}
-			table := machine.GetNetworks()
-			id, _ := table.FindNetwork(name)
-			if change.Record != nil {
-				id = vrf.NetworkID(change.Record.Owner)
-			}
-			return table.DescribeNetwork(id), nil
+			return change.DescribeNetwork(), nil
 		})
 		if !errors.Is(err, node.ErrNotReady) {
 			return network, api.WithCode(api.CodeInvalid, err)

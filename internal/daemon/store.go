@@ -75,6 +75,7 @@ func (disk *loopStore) startLoad(loop *driver.Driver, machine *reflector.Reflect
 	stored, isOpen := <-firstPart
 	machine.BeginRestore(stored.Metadata)
 	machine.RestoreNetworks(stored.Networks)
+	machine.RestoreVotes(stored.Votes)
 	return isOpen
 }
 

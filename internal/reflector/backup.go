@@ -8,6 +8,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/replication/durability"
+	"bilvane.example/evpn/internal/replication/voting"
 )
 
 // Checkpoint brings to this reflector's disk every address that was durable when it was made. Two other
@@ -25,14 +26,28 @@ type Checkpoint struct {
 	// The positions are valid with isTableComplete.
 	position, networkPosition durability.Position
 	isTableComplete           bool
+	// networkRead is done once the table has each network call that has succeeded. It is nil if no round is needed for that.
+	networkRead *voting.Call
 }
 
 // StartCheckpoint asks the sources of the table for their records. racks is empty, or lists every rack of the fabric.
 func (r *Reflector) StartCheckpoint(now fabric.Instant, isForced bool, racks []fabric.RackID) *Checkpoint {
+	c := &Checkpoint{reflector: r, startedAt: now, isForced: isForced, racks: racks, recoveryStartedAt: r.recovery.startedAt, rewriteCount: r.counters.StoreRewrites}
 	if r.recovery.isServing && !isForced {
 		r.server.Tracker.Require(now)
+		// Each call that has succeeded is in two tables, so one of two voters has them all.
+		if member := r.networks.vote.member; len(r.neighbors) > 1 || !member.GetState().IsVoter {
+			c.networkRead = member.Submit(encodeJSON(networkRequest{}))
+		}
 	}
-	return &Checkpoint{reflector: r, startedAt: now, isForced: isForced, racks: racks, recoveryStartedAt: r.recovery.startedAt, rewriteCount: r.counters.StoreRewrites}
+	return c
+}
+
+// Cancel must follow the last CheckStored.
+func (c *Checkpoint) Cancel() {
+	if c.networkRead != nil {
+		c.networkRead.Cancel()
+	}
 }
 
 // CheckStored reports whether the disk has the addresses. After an error it never will.
@@ -54,10 +69,23 @@ func (c *Checkpoint) CheckStored() (isStored bool, err error) {
 			if err := r.checkUnreachedRacks(c.startedAt, c.racks); err != nil {
 				return false, err
 			}
+			if c.networkRead != nil && !c.networkRead.IsDone {
+				return false, c.checkQuorum()
+			}
 		}
 		c.position, c.networkPosition, c.isTableComplete = r.disk.AddBarrier(), r.disk.GetNetworkPosition(), true
 	}
 	return r.disk.IsStored(c.position) && r.disk.AreNetworksStored(c.networkPosition), nil
+}
+
+// checkQuorum returns an error if the round of networkRead needs a reflector that is out of reach.
+func (c *Checkpoint) checkQuorum() error {
+	vote := &c.reflector.networks.vote
+	isDisconnected := func(id fabric.RouterID) bool { return slices.Contains(vote.member.ListDisconnected(), id) }
+	if vote.member.HasConnectedQuorum() && !slices.ContainsFunc(vote.member.ListUnconfirmed(), isDisconnected) {
+		return nil
+	}
+	return fmt.Errorf("the store may lack networks: %s", vote.describeObstacle())
 }
 
 // checkUnreachedRacks returns an error if an address may be only on nodes that are out of reach. A durable address

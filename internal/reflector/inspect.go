@@ -122,6 +122,9 @@ func (r *Reflector) listReasons() (reasons api.Reasons) {
 	for _, configured := range r.config.Mesh {
 		reasons.AddIf(!isConnected[configured.RouterID], api.Reason{Kind: api.ReasonSessionDown, Peer: configured.RouterID})
 	}
+	for _, id := range r.networks.vote.member.ListUnconfirmed() {
+		reasons.AddIf(isConnected[id], api.Reason{Kind: api.ReasonMeshUnconfirmed, Peer: id})
+	}
 	for _, configured := range r.config.Switches {
 		reasons.AddIf(!isConnected[configured.RouterID], api.Reason{Kind: api.ReasonSessionDown, Peer: configured.RouterID})
 	}

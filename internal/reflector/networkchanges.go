@@ -1,98 +1,119 @@
 package reflector
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
-	"time"
 
+	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/replication/durability"
+	"bilvane.example/evpn/internal/replication/voting"
 )
-
-// ackRetryInterval repeats a request that a session has lost.
-const ackRetryInterval = time.Second
-
-// NetworkPlan returns the record of an operator's change of table at the fabric time at, or nil if there is nothing to store.
-type NetworkPlan func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error)
 
 // NetworkChange is one call of an operator. Its methods run on the event loop.
 type NetworkChange struct {
 	service *networkService
-	plan    NetworkPlan
+	request networkRequest
 	wait    removalWait
-	// Record is set once the change is in the table.
-	Record   *vrf.Record
+	// call is nil until the request is submitted, and result until the call is done.
+	call   *voting.Call
+	result *networkResult
+	// position and ackID cover the table of the time at which result arrived.
 	position durability.Position
-	// ackID is that of the first request for a replica, and askedAt the time of the last.
-	ackID   uint64
-	askedAt fabric.Instant
+	ackID    uint64
 }
 
-// NewNetworkChange returns a change that its first Advance applies. isForced is the IsForced of its request.
-func (r *Reflector) NewNetworkChange(plan NetworkPlan, isForced bool) *NetworkChange {
-	return &NetworkChange{service: &r.networks, plan: plan, wait: removalWait{isForced: isForced}}
+// NewNetworkChange returns a change that its first Advance submits. isForced is the IsForced of its request.
+func (r *Reflector) NewNetworkChange(call vrf.Call, isForced bool) *NetworkChange {
+	return &NetworkChange{service: &r.networks, request: networkRequest{Call: call}, wait: removalWait{isForced: isForced}}
 }
 
-// Advance returns nil once the change is durable and every node has a removal, and an error that wraps node.ErrNotReady until then.
+// Advance returns nil once the tables on two disks have the change and every node has a removal, and an error that wraps node.ErrNotReady until then.
 func (change *NetworkChange) Advance(now fabric.Instant) error {
-	service, r := change.service, change.service.reflector
-	if change.Record == nil {
-		if !r.recovery.isServing || !service.isSynchronized() {
-			return fmt.Errorf("%w: the reflector is catching up", node.ErrNotReady)
-		}
-		record, err := change.plan(&service.table, r.clock.Read(now))
-		if err == nil {
-			err = change.checkRecord(now, record)
-		}
-		if err != nil {
-			return err
-		}
-		if record == nil {
-			return change.awaitRemoval(now)
-		}
-		service.releaseL3VNI(record)
-		service.applyRecord(record, false)
-		change.Record, change.position, change.ackID = record, r.disk.GetNetworkPosition(), service.lastAckID+1
-	}
-	if change.askedAt == 0 || !change.isReplicated() && now.Sub(change.askedAt) >= ackRetryInterval {
-		service.originated, service.isAckNeeded, change.askedAt = append(service.originated, change.Record), true, now
+	if err := change.awaitResult(now); err != nil {
+		return err
 	}
 	switch {
-	case !r.disk.AreNetworksStored(change.position):
-		return fmt.Errorf("%w: the change is not on this reflector's disk yet", node.ErrNotReady)
+	case !change.service.reflector.disk.AreNetworksStored(change.position):
+		return fmt.Errorf("%w: the change is in effect, but not on this reflector's disk yet", node.ErrNotReady)
 	case !change.isReplicated():
-		return fmt.Errorf("%w: the change is not on another reflector's disk yet", node.ErrNotReady)
+		return fmt.Errorf("%w: the change is in effect, but not on another reflector's disk yet", node.ErrNotReady)
 	}
 	return change.awaitRemoval(now)
 }
 
-// isReplicated requires the disk of another site if one is usable, and else any other that is, or may soon be.
-func (change *NetworkChange) isReplicated() bool {
-	r := change.service.reflector
-	replicas := slices.DeleteFunc(slices.Clone(r.mesh), func(p *peer) bool { return p.isClosed || p.replica.IsSkipped() || p.status.IsDiskFailing })
-	isRemote := func(p *peer) bool { return !p.isAbsent && !p.isLocal() }
-	hasRemote := slices.ContainsFunc(replicas, isRemote)
-	return len(replicas) == 0 || slices.ContainsFunc(replicas, func(p *peer) bool {
-		return p.networks.acknowledgedID >= change.ackID && (!hasRemote || isRemote(p))
-	})
+// awaitResult returns nil once the call has taken effect.
+func (change *NetworkChange) awaitResult(now fabric.Instant) error {
+	service := change.service
+	if change.call == nil {
+		if err := change.request.Validate(); err != nil {
+			return err
+		}
+		change.call = service.vote.member.Submit(encodeJSON(change.request))
+	}
+	if !change.call.IsDone {
+		return fmt.Errorf("%w: %s; the call may still take effect, and can be repeated", node.ErrNotReady, service.vote.describeObstacle())
+	}
+	if change.result == nil {
+		var result networkResult
+		if err := json.Unmarshal(change.call.Result, &result); err != nil {
+			return fmt.Errorf("%w: the result of the call is unreadable: %w", node.ErrNotReady, err)
+		}
+		change.result, change.position, change.ackID = &result, service.reflector.disk.GetNetworkPosition(), service.requestAck()
+	}
+	switch result := change.result; {
+	case result.Error != "":
+		return result.getError()
+	case result.IsDeferred:
+		if err := change.awaitReleases(now); err != nil {
+			return err
+		}
+		change.request.IgnoresReleases, change.call, change.result = change.wait.isForced, nil, nil
+		return change.awaitResult(now)
+	}
+	return nil
 }
 
-// checkRecord returns an error unless record, the result of the plan, takes effect in the whole fabric.
-func (change *NetworkChange) checkRecord(now fabric.Instant, record *vrf.Record) error {
-	service := change.service
-	if record != nil && record != service.table.Get(record.Key) {
-		return change.checkReassignment(now, record)
+// getError returns the error of the reflector that has planned the call.
+func (result *networkResult) getError() error {
+	err := errors.New(result.Error)
+	if result.Code == "" {
+		return err
 	}
-	// The call writes nothing, so it would not supersede an earlier change on the other side of a partition.
-	switch {
-	case service.reflector.feed.isMeshComplete():
-		return nil
-	case record == nil:
-		return fmt.Errorf("%w: this reflector has no such network, but an unreachable reflector may have it: repeat the call when that is back or retired", node.ErrNotReady)
+	return api.WithCode(result.Code, err)
+}
+
+// Cancel ends a change whose caller has given up. It may still take effect.
+func (change *NetworkChange) Cancel() {
+	if change.call != nil {
+		change.call.Cancel()
 	}
-	return fmt.Errorf("%w: this reflector has the network, but an unreachable reflector may have deleted it: repeat the call when that is back or retired", node.ErrNotReady)
+}
+
+// DescribeNetwork returns the network of a change that has succeeded. If a later call has deleted that, it has no subnets.
+func (change *NetworkChange) DescribeNetwork() api.Network {
+	id, network := vrf.NetworkID(change.result.Key.Owner), change.result.Network
+	if table := &change.service.table; table.GetNetwork(id) != nil {
+		return table.DescribeNetwork(id)
+	}
+	return api.Network{ID: id.String(), Name: network.Name, VNI: network.VNI, Subnets: []api.SubnetStatus{}}
+}
+
+// isReplicated requires the disk of another site if one is usable, and else any other. A quorum has stored the proposal,
+// but only a table keeps a network in use while there is no quorum.
+func (change *NetworkChange) isReplicated() bool {
+	r := change.service.reflector
+	isRemote := func(p *peer) bool {
+		return !p.isClosed && !p.isAbsent && !p.isLocal() && !p.replica.IsSkipped() && !p.status.IsDiskFailing
+	}
+	hasRemote := slices.ContainsFunc(r.mesh, isRemote)
+	return len(r.neighbors) == 0 || slices.ContainsFunc(r.mesh, func(p *peer) bool {
+		return p.networks.acknowledgedID >= change.ackID && (!hasRemote || isRemote(p))
+	})
 }
 
 // WithdrawPrefixes withdraws the declarations of a retired rack.

@@ -22,20 +22,27 @@ type networkService struct {
 	// The switches get changes, and the mesh relayed, at flushAt.
 	originated, changes, relayed []*vrf.Record
 	flushAt                      fabric.Instant
-	// lastAckID is that of the last message that asked for a wire.NetworkAck. isAckNeeded makes the next one ask.
+	// lastAckID is that of the last request for a wire.NetworkAck, which each reflector gets. isAckNeeded makes another.
 	lastAckID   uint64
 	isAckNeeded bool
-	// hasPeerWork means that some peer may have unsent buckets or an unanswered AckID.
+	// hasPeerWork means that some peer may have unsent buckets, an unsent AckID or an unanswered one.
 	hasPeerWork bool
-	markers     markerExchange
-	removals    removalTracker
+	// budget is the number of records that the present Advance may still take from the table.
+	budget   int
+	vote     networkVote
+	markers  markerExchange
+	removals removalTracker
 }
 
 // networkPeer is the part of a networkService that belongs to one session.
 type networkPeer struct {
 	vrfsync.Peer
-	// acknowledgedID is the peer's last wire.NetworkAck.
-	acknowledgedID uint64
+	// requestedID is the last AckID that the peer was sent, and acknowledgedID its last wire.NetworkAck.
+	requestedID, acknowledgedID uint64
+	// relayedCount is the number of networkService.relayed whose definitions the peer was sent ahead of the flush.
+	relayedCount int
+	// voteFragments is the start of a voting.Message.
+	voteFragments []byte
 	// requests holds the peer's AckIDs that wait for the disk, in ascending order.
 	requests []ackRequest
 	marker   markerPeer
@@ -71,6 +78,10 @@ func (service *networkService) handleMessage(now fabric.Instant, p *peer, messag
 		p.networks.acknowledgedID = message.ID
 	case *wire.NetworkRecords:
 		service.receiveRecords(p, message)
+	case *wire.NetworkVote:
+		if p.neighbor != nil {
+			service.vote.receiveFragment(now, p, message)
+		}
 	case *wire.NetworkMarker:
 		if p.neighbor != nil {
 			service.markers.addQuery(now, p, message.ID)
@@ -98,7 +109,21 @@ func (service *networkService) receiveRecords(p *peer, message *wire.NetworkReco
 		state.requests = state.requests[:min(len(state.requests), maxAckRequests-1)]
 		state.requests = append(state.requests, ackRequest{message.AckID, r.disk.GetNetworkPosition()})
 		service.hasPeerWork = true
+		r.disk.AwaitNetworks()
 	}
+}
+
+// openMeshSession follows the start of a session with a reflector.
+func (service *networkService) openMeshSession(p *peer) {
+	service.vote.member.OpenSession(p.id)
+	service.hasPeerWork = true
+}
+
+// requestAck returns the ID of a wire.NetworkAck by which a reflector says that its disk has the present definitions.
+func (service *networkService) requestAck() uint64 {
+	service.reflector.disk.AwaitNetworks()
+	service.isAckNeeded = true
+	return service.lastAckID + 1
 }
 
 func (service *networkService) applyRecord(record *vrf.Record, isOriginated bool) {
@@ -118,33 +143,53 @@ func (service *networkService) applyRecord(record *vrf.Record, isOriginated bool
 
 // advance sends what is due, and returns the next deadline.
 func (service *networkService) advance(now fabric.Instant) fabric.Instant {
-	r, deadline := service.reflector, fabric.Never
+	r := service.reflector
+	service.budget = r.parameters.BulkBudget
+	deadline := service.vote.advance(now)
 	service.removals.advance(now)
-	if len(service.originated) > 0 {
-		message := wire.NetworkRecords{Records: service.originated}
-		if service.isAckNeeded {
-			service.lastAckID++
-			message.AckID = service.lastAckID
-		}
-		service.sendChanges(r.mesh, &message)
-		service.originated, service.isAckNeeded = nil, false
+	if service.flushOriginated(); service.isAckNeeded {
+		service.lastAckID, service.isAckNeeded, service.hasPeerWork = service.lastAckID+1, false, true
 	}
 	if isDue := len(service.changes) > 0 || service.markers.isDue; isDue && now >= service.flushAt {
 		service.sendChanges(r.clients, &wire.NetworkRecords{Records: service.changes})
 		service.sendChanges(r.mesh, &wire.NetworkRecords{Records: service.relayed})
 		service.changes, service.relayed = nil, nil
+		for _, p := range r.mesh {
+			p.networks.relayedCount = 0
+		}
 		service.markers.noteFlush()
 		service.flushAt = now.Add(min(time.Duration(len(r.connections))*wakeUpCost, maxNetworkPause))
 	} else if isDue {
-		deadline = service.flushAt
+		deadline = min(deadline, service.flushAt)
 	}
 	if service.hasPeerWork {
-		deadline = min(deadline, service.servePeers(now))
+		service.servePeers()
 	}
-	if service.markers.advance(now); service.removals.hasNews && len(service.removals.pending) > 0 {
+	if service.markers.advance(now); service.budget <= 0 || service.removals.hasNews && len(service.removals.pending) > 0 {
 		return now
 	}
 	return deadline
+}
+
+func (service *networkService) flushOriginated() {
+	if len(service.originated) > 0 {
+		service.sendChanges(service.reflector.mesh, &wire.NetworkRecords{Records: service.originated})
+		service.originated = nil
+	}
+}
+
+// sendDefinitions reports whether p, a reflector, has been sent every definition of the table, and has room for another message.
+// Its window exceeds that of changes, so that no flood of prefixes starves the calls.
+func (service *networkService) sendDefinitions(p *peer) (isComplete bool) {
+	state, window := &p.networks, 2*service.reflector.parameters.ChangeWindow
+	service.flushOriginated()
+	if relayed := vrf.SelectDefinitions(service.relayed[state.relayedCount:]); len(relayed) > 0 {
+		state.SendChanges(p, &wire.NetworkRecords{Records: relayed}, window)
+		service.hasPeerWork = service.hasPeerWork || state.HasUnsent()
+	}
+	state.relayedCount = len(service.relayed)
+	service.budget = state.SendDefinitions(&service.table, p, window, service.budget)
+	return state.HasSentDefinitions() && p.GetBacklog() < window
 }
 
 func (service *networkService) sendChanges(peers []*peer, message *wire.NetworkRecords) {
@@ -157,27 +202,27 @@ func (service *networkService) sendChanges(peers []*peer, message *wire.NetworkR
 }
 
 // servePeers needs no deadline for a backlog or a commit, because the driver calls Advance after each.
-func (service *networkService) servePeers(now fabric.Instant) fabric.Instant {
+func (service *networkService) servePeers() {
 	r := service.reflector
-	budget := r.parameters.BulkBudget
 	service.hasPeerWork = false
 	for _, p := range r.connections {
 		state := &p.networks
-		if p.isClosed || !state.HasUnsent() && len(state.requests) == 0 {
+		isAckDue := p.neighbor != nil && p.IsStarted() && state.requestedID < service.lastAckID
+		if p.isClosed || !state.HasUnsent() && len(state.requests) == 0 && !isAckDue {
 			continue
 		}
-		if budget > 0 {
-			budget = state.SendBuckets(&service.table, p, r.parameters.BulkWindow, budget)
+		if isAckDue && service.sendDefinitions(p) {
+			state.requestedID, isAckDue = service.lastAckID, false
+			p.Send(&wire.NetworkRecords{AckID: service.lastAckID})
+		}
+		if service.budget > 0 {
+			service.budget = state.SendBuckets(&service.table, p, r.parameters.BulkWindow, service.budget)
 		}
 		for ; len(state.requests) > 0 && r.disk.AreNetworksStored(state.requests[0].position); state.requests = state.requests[1:] {
 			p.Send(&wire.NetworkAck{ID: state.requests[0].id})
 		}
-		service.hasPeerWork = service.hasPeerWork || state.HasUnsent() || len(state.requests) > 0
+		service.hasPeerWork = service.hasPeerWork || state.HasUnsent() || len(state.requests) > 0 || isAckDue
 	}
-	if budget <= 0 {
-		return now
-	}
-	return fabric.Never
 }
 
 // isSynchronized reports whether the table has the records of every connected reflector.

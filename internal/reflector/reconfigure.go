@@ -28,6 +28,7 @@ func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) e
 	}
 	r.standard.DeleteRetainedPaths(r.connector.isAllowed)
 	r.replaceMembers(now)
+	r.networks.vote.member.SetMembers(r.listReflectors())
 	r.server.SetTombstoneRetention(settings.TombstoneRetention)
 	for _, p := range r.clients {
 		if !p.isClosed {

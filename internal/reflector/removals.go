@@ -92,7 +92,7 @@ func (tracker *removalTracker) advance(now fabric.Instant) {
 func (removal *pendingRemoval) getRequiredID() uint64 { return max(removal.firstID, removal.finalID) }
 
 func (tracker *removalTracker) confirmRemovals() {
-	service, storedID := &tracker.reflector.networks, tracker.getAnsweredID(tracker.listReflectors())
+	service, storedID := &tracker.reflector.networks, tracker.getAnsweredID(tracker.reflector.listReflectors())
 	for index := range tracker.pending {
 		if removal := &tracker.pending[index]; removal.finalID == 0 && removal.firstID <= storedID {
 			removal.finalID = service.markers.getNextID()
@@ -125,7 +125,7 @@ func (tracker *removalTracker) getAnsweredID(ids []fabric.RouterID) uint64 {
 // listMissing returns the nodes that have not said that they have removal.
 func (tracker *removalTracker) listMissing(removal *pendingRemoval) []fabric.RouterID {
 	return slices.Concat(
-		slices.DeleteFunc(tracker.listReflectors(), func(id fabric.RouterID) bool { return tracker.answeredIDs[id] >= removal.firstID }),
+		slices.DeleteFunc(tracker.reflector.listReflectors(), func(id fabric.RouterID) bool { return tracker.answeredIDs[id] >= removal.firstID }),
 		slices.DeleteFunc(tracker.listSwitches(), func(id fabric.RouterID) bool { return tracker.answeredIDs[id] >= removal.getRequiredID() }),
 	)
 }
@@ -138,14 +138,6 @@ func (tracker *removalTracker) isReachable(id fabric.RouterID) bool {
 	return id == r.config.RouterID || r.IsSwitchReachable(id)
 }
 
-func (tracker *removalTracker) listReflectors() []fabric.RouterID {
-	ids := []fabric.RouterID{tracker.reflector.config.RouterID}
-	for _, n := range tracker.reflector.neighbors {
-		ids = append(ids, n.RouterID)
-	}
-	return ids
-}
-
 // listSwitches returns the fabric's own switches that are not retired. No disk has the attachments, so it adds those without any
 // that some reflector has in its configuration.
 func (tracker *removalTracker) listSwitches() []fabric.RouterID {
@@ -155,7 +147,7 @@ func (tracker *removalTracker) listSwitches() []fabric.RouterID {
 			isListed[link.Switch] = isListed[link.Switch] || !link.IsRemoved && !link.Endpoint.IsThirdParty()
 		}
 	}
-	for _, reflector := range tracker.listReflectors() {
+	for _, reflector := range tracker.reflector.listReflectors() {
 		for _, id := range tracker.reported[reflector] {
 			if _, hasAttachment := isListed[id]; !hasAttachment {
 				isListed[id] = true
@@ -221,7 +213,7 @@ func (tracker *removalTracker) describeNodes(ids []fabric.RouterID) string {
 	}
 	var names []string
 	for _, id := range ids[:min(len(ids), maxNamedNodes)] {
-		if slices.Contains(tracker.listReflectors(), id) {
+		if slices.Contains(tracker.reflector.listReflectors(), id) {
 			names = append(names, fmt.Sprint("reflector ", id))
 		} else {
 			names = append(names, fmt.Sprint("switch ", id))
@@ -233,34 +225,20 @@ func (tracker *removalTracker) describeNodes(ids []fabric.RouterID) string {
 	return strings.Join(names, ", ")
 }
 
-// releaseL3VNI precedes the merge of record. The tombstone of a network has no L3 VNI, so that of a subnet records its release.
-func (service *networkService) releaseL3VNI(record *vrf.Record) {
-	if network, isNetwork := service.table.GetValue(record.Key).(*vrf.Network); isNetwork && record.IsWithdrawn() {
-		key := vrf.GetSubnetKey(vrf.NetworkID(record.Owner), network.VNI)
-		service.applyRecord(service.table.MakeSuccessor(fabric.Timestamp(record.Sequence), key, nil), true)
-	}
-}
-
-// checkReassignment precedes the commit of record. It keeps a VNI from a new network while a node may still route it in its former one.
-func (change *NetworkChange) checkReassignment(now fabric.Instant, record *vrf.Record) error {
-	service, vni := change.service, fabric.VNI(record.Index)
-	if record.IsWithdrawn() || service.table.GetValue(record.Key) != nil {
-		return nil
-	}
-	if network, isNetwork := record.Value.(*vrf.Network); isNetwork {
-		vni = network.VNI
-	}
-	removals := service.table.ListReleases(vni, vrf.NetworkID(record.Owner))
+// awaitReleases keeps the VNI of a deferred call from its new network while a node may still route it in its former one.
+func (change *NetworkChange) awaitReleases(now fabric.Instant) error {
+	service, vni := change.service, change.request.VNI
+	removals := service.table.ListReleases(vni, vrf.NetworkID(change.result.Key.Owner))
 	return change.wait.await(now, &service.removals, removals, fmt.Sprintf("the removal of VNI %d from its former network", vni))
 }
 
-// awaitRemoval follows the commit of change.Record. That is nil if a deletion has found no network, whose tombstone has no name.
+// awaitRemoval follows the commit of change. A deletion that has found no network has no key, and a tombstone has no name.
 func (change *NetworkChange) awaitRemoval(now fabric.Instant) error {
-	switch tracker := &change.service.removals; {
-	case change.Record == nil:
+	switch tracker, operation := &change.service.removals, change.request.Operation; {
+	case operation == vrf.DeleteNetwork && change.result.Sequence == 0:
 		return change.wait.await(now, tracker, tracker.listNetworkDeletions(), "the deletion of a network")
-	case change.Record.IsRemoval():
-		return change.wait.await(now, tracker, []*vrf.Record{change.Record}, "the removal")
+	case operation == vrf.DeleteNetwork || operation == vrf.RemoveSubnet:
+		return change.wait.await(now, tracker, []*vrf.Record{{Key: change.result.Key, Sequence: change.result.Sequence}}, "the removal")
 	}
 	return nil
 }

@@ -59,48 +59,42 @@ func (f *fixture) pollCall(advance func(now fabric.Instant) error) (err error) {
 	return err
 }
 
-func (f *fixture) applyChange(isForced bool, plan NetworkPlan) error {
-	return f.pollCall(f.reflector.NewNetworkChange(plan, isForced).Advance)
+func (f *fixture) applyChange(isForced bool, call vrf.Call) error {
+	return f.pollCall(f.reflector.NewNetworkChange(call, isForced).Advance)
 }
 
-func planRemoval(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-	return table.PlanSubnetRemoval(at, "blue", reassignedVNI)
-}
-
-func planDeletion(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-	return table.PlanNetworkDeletion(at, "blue")
-}
-
-func planReassignment(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-	return table.PlanSubnet(at, "red", reassignedVNI, reassignedSubnet)
-}
+var (
+	removalCall      = vrf.Call{Operation: vrf.RemoveSubnet, Network: "blue", VNI: reassignedVNI}
+	deletionCall     = vrf.Call{Operation: vrf.DeleteNetwork, Network: "blue"}
+	reassignmentCall = vrf.Call{Operation: vrf.AddSubnet, Network: "red", VNI: reassignedVNI, Subnet: *reassignedSubnet}
+)
 
 // mergeRemoval removes reassignedVNI as another reflector's call does, and returns the wait for its confirmation.
 func (f *fixture) mergeRemoval() func(now fabric.Instant) error {
 	service, wait := &f.reflector.networks, &removalWait{}
-	record, _ := planRemoval(&service.table, f.GetFabricTime())
+	record, _ := service.table.PlanCall(f.GetFabricTime(), &removalCall, nil)
 	service.applyRecord(record, false)
 	return func(now fabric.Instant) error { return wait.await(now, &service.removals, []*vrf.Record{record}, "it") }
 }
 
 func TestRemovalSucceedsOnceEverySwitchHasIt(t *testing.T) {
-	for name, plan := range map[string]NetworkPlan{"subnet": planRemoval, "network": planDeletion} {
+	for name, call := range map[string]vrf.Call{"subnet": removalCall, "network": deletionCall} {
 		t.Run(name, func(t *testing.T) {
 			f := newReleaseFixture()
 			f.Disconnect(f.second)
 			for range 2 {
-				if err := f.applyChange(false, plan); !errors.Is(err, vrf.ErrConflict) || !strings.Contains(err.Error(), "switch "+secondSwitch.RouterID.String()) {
+				if err := f.applyChange(false, call); !errors.Is(err, vrf.ErrConflict) || !strings.Contains(err.Error(), "switch "+secondSwitch.RouterID.String()) {
 					t.Fatalf("the call returned %v, expected a conflict that names the second switch", err)
 				}
 			}
 			if subnet := f.reflector.GetNetworks().FindSubnet(reassignedVNI); subnet != nil {
 				t.Errorf("the subnet is %+v after the failed call, expected nil", subnet)
 			}
-			if err := f.applyChange(true, plan); err != nil {
+			if err := f.applyChange(true, call); err != nil {
 				t.Errorf("the forced call returned %v", err)
 			}
 			f.answerMarkers(f.connectSwitch(secondSwitch, 2))
-			if err := f.applyChange(false, plan); err != nil {
+			if err := f.applyChange(false, call); err != nil {
 				t.Errorf("the call returned %v with every switch connected", err)
 			}
 		})
@@ -154,7 +148,7 @@ func TestReflectorReportsOnlyAfterItsSync(t *testing.T) {
 func TestL3VNIRequiresRemovalAtEverySwitch(t *testing.T) {
 	f := newReleaseFixture()
 	f.Disconnect(f.second)
-	if err := f.applyChange(true, planDeletion); err != nil {
+	if err := f.applyChange(true, deletionCall); err != nil {
 		t.Fatal(err)
 	}
 	f.RunFor(5 * time.Second)
@@ -163,11 +157,10 @@ func TestL3VNIRequiresRemovalAtEverySwitch(t *testing.T) {
 		isForced bool
 		expected error
 	}{{9001, false, vrf.ErrConflict}, {reassignedVNI, false, vrf.ErrConflict}, {9003, false, nil}, {9001, true, nil}} {
-		id := vrf.NetworkID(10 + index)
-		err := f.applyChange(step.isForced, func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-			return table.PlanNetwork(at, &vrf.Network{Name: fmt.Sprint("green-", index), VNI: step.vni}, func() uint64 { return uint64(id) })
-		})
-		if owner := f.reflector.GetNetworks().FindL3Network(step.vni); !errors.Is(err, step.expected) || (owner == id) != (err == nil) {
+		name := fmt.Sprint("green-", index)
+		err := f.applyChange(step.isForced, vrf.Call{Operation: vrf.CreateNetwork, Network: name, VNI: step.vni})
+		id, _ := f.reflector.GetNetworks().FindNetwork(name)
+		if owner := f.reflector.GetNetworks().FindL3Network(step.vni); !errors.Is(err, step.expected) || (id != 0 && owner == id) != (err == nil) {
 			t.Errorf("the creation with %+v returned %v, and the VNI is in network %v", step, err, owner)
 		}
 	}
@@ -209,7 +202,7 @@ func TestReassignmentRequiresRemovalAtEverySwitch(t *testing.T) {
 			if f.RunFor(5 * time.Second); test.prepare != nil {
 				test.prepare(f)
 			}
-			if err := f.applyChange(test.isForced, planReassignment); !errors.Is(err, test.expected) {
+			if err := f.applyChange(test.isForced, reassignmentCall); !errors.Is(err, test.expected) {
 				t.Errorf("the reassignment returned %v, expected %v", err, test.expected)
 			}
 		})

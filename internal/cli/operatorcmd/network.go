@@ -46,7 +46,7 @@ func changeNetwork[Response any](command *cobra.Command, options *queryOptions, 
 	if err := vrf.ValidateName(name); err != nil {
 		return err
 	}
-	targets, err := options.selectTable(command.Context(), nodes)
+	targets, err := options.selectVoter(command.Context(), nodes)
 	if err != nil {
 		return err
 	}
@@ -67,6 +67,14 @@ func changeNetwork[Response any](command *cobra.Command, options *queryOptions, 
 		return fmt.Errorf("%s: %w", targets[0].Name, err)
 	}
 	return result.Write(command, response, result.FormatLine("%s", summary))
+}
+
+func (options *queryOptions) selectVoter(ctx context.Context, nodes *operator.Fabric) ([]*operator.Node, error) {
+	if len(options.nodeNames) > 0 || len(nodes.Nodes) == 1 {
+		return options.selectTargets(nodes)
+	}
+	voter, err := nodes.SelectVoter(ctx)
+	return []*operator.Node{voter}, err
 }
 
 func addRequiredVNIFlag(command *cobra.Command, vni *fabric.VNI, usage string) {

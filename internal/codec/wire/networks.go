@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/vrf"
 )
@@ -11,6 +13,7 @@ const (
 	subtypeNetworkAck
 	subtypeNetworkMarker
 	subtypeNetworkReport
+	subtypeNetworkVote
 )
 
 // maxNetworkRecordLength exceeds the encoding of every vrf.Record.
@@ -28,7 +31,7 @@ type NetworkRecords struct {
 	Records []*vrf.Record
 	// IsFinal ends the answer to NetworkDigests.
 	IsFinal bool
-	// AckID, unless it is zero, asks a reflector for a NetworkAck once its disk has the records.
+	// AckID, unless it is zero, asks a reflector for a NetworkAck once its disk has these and all earlier records.
 	AckID uint64
 }
 
@@ -45,6 +48,13 @@ type NetworkReport struct {
 	Answered, Unanswered []fabric.RouterID
 }
 
+// NetworkVote carries an encoded voting.Message between reflectors. A long one is encoded as several messages, of which only the last has IsFinal.
+type NetworkVote struct {
+	IsFinal bool
+	Data    []byte
+}
+
+func (*NetworkVote) isMessage()    {}
 func (*NetworkMarker) isMessage()  {}
 func (*NetworkReport) isMessage()  {}
 func (*NetworkDigests) isMessage() {}
@@ -61,6 +71,15 @@ func appendNetworkMessage(buffer []byte, message Message) []byte {
 		}
 	case *NetworkAck:
 		output = output.begin(subtypeNetworkAck).putInteger(message.ID, 8)
+	case *NetworkVote:
+		data := message.Data
+		for ; len(data) > maxPayloadLength; data = data[maxPayloadLength:] {
+			output = output.begin(subtypeNetworkVote).putBool(false)
+			output.buffer = append(output.buffer, data[:maxPayloadLength]...)
+			output = output.end()
+		}
+		output = output.begin(subtypeNetworkVote).putBool(message.IsFinal)
+		output.buffer = append(output.buffer, data...)
 	case *NetworkMarker:
 		output = output.begin(subtypeNetworkMarker).putInteger(message.ID, 8)
 	case *NetworkReport:
@@ -93,6 +112,10 @@ func readNetworkMessage(input *reader, kind subtype) Message {
 		return message
 	case subtypeNetworkAck:
 		return &NetworkAck{ID: input.readInteger(8)}
+	case subtypeNetworkVote:
+		message := &NetworkVote{IsFinal: input.readBool()}
+		message.Data, input.data = slices.Clone(input.data), nil
+		return message
 	case subtypeNetworkMarker:
 		return &NetworkMarker{ID: input.readInteger(8)}
 	case subtypeNetworkReport:

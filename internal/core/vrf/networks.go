@@ -9,7 +9,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 )
 
-// A conflict has no winner. Either side of a partition may accept a definition, and a winner would receive the other tenant's VMs.
+// A conflict has no winner. A restore or a store of 0.4 may have a rival definition, and a winner would receive the other tenant's VMs.
 
 // networkEntry holds what refers to one network, whose own record may be absent or withdrawn.
 type networkEntry struct {
@@ -104,7 +104,7 @@ func (table *Table) FindSubnet(vni fabric.VNI) *RoutedSubnet {
 func (table *Table) getSubnetVersion(vni fabric.VNI) (version fabric.Sequence) {
 	for _, record := range table.subnetsByVNI[vni] {
 		version = max(version, record.Sequence)
-		if network := table.Get(GetNetworkKey(NetworkID(record.Owner))); network != nil && !record.IsWithdrawn() {
+		if network := table.Get(GetNetworkKey(NetworkID(record.Owner))); network != nil {
 			version = max(version, network.Sequence)
 		}
 	}

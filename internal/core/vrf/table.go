@@ -1,6 +1,7 @@
 package vrf
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -152,18 +153,26 @@ func (table *Table) Merge(record *Record) (isApplied bool) {
 			externalCounts: map[externalSource]int{},
 		}
 	}
-	bucket := record.GetBucket()
+	table.replaceRecord(previous, record)
+	return true
+}
+
+// replaceRecord takes the table's record of a key and its replacement. One of them may be nil.
+func (table *Table) replaceRecord(previous, record *Record) {
+	bucket := cmp.Or(record, previous).GetBucket()
 	if previous != nil {
 		table.digests[bucket] -= computeDigest(previous.AppendTo(nil))
 		table.updateIndexes(previous, false)
 	} else if table.buckets[bucket] == nil {
 		table.buckets[bucket] = map[Key]*Record{}
 	}
+	if table.Version++; record == nil {
+		delete(table.buckets[bucket], previous.Key)
+		return
+	}
 	table.buckets[bucket][record.Key] = record
 	table.digests[bucket] += computeDigest(record.AppendTo(nil))
 	table.updateIndexes(record, true)
-	table.Version++
-	return true
 }
 
 func (table *Table) updateIndexes(record *Record, isAdded bool) {

@@ -4,36 +4,28 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 
-	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/reflector"
 )
 
-// networkIDStream makes the IDs of a seed's networks reproducible.
-const networkIDStream = 300
-
 // createNetworks gives the topology's networks to the first reflector, and returns once they are durable.
 func (s *simulation) createNetworks() error {
 	if len(s.layout.Networks) == 0 {
 		return nil
 	}
-	random, first := rand.New(rand.NewPCG(s.layout.Scenario.Seed, networkIDStream)), s.hosts[0].process
+	first := s.hosts[0].process
 	machine := first.store.machine
 	var changes []*reflector.NetworkChange
 	for index := range s.layout.Networks {
 		network, subnets := s.layout.DescribeNetwork(index)
-		changes = append(changes, machine.NewNetworkChange(func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-			return table.PlanNetwork(at, &vrf.Network{Name: network.Name, VNI: network.VNI}, random.Uint64)
-		}, false))
+		changes = append(changes, machine.NewNetworkChange(vrf.Call{Operation: vrf.CreateNetwork, Network: network.Name, VNI: network.VNI}, false))
 		for _, subnet := range subnets {
-			changes = append(changes, machine.NewNetworkChange(func(table *vrf.Table, at fabric.Timestamp) (*vrf.Record, error) {
-				return table.PlanSubnet(at, network.Name, subnet.VNI, &vrf.Subnet{Gateways: subnet.Gateways})
-			}, false))
+			call := vrf.Call{Operation: vrf.AddSubnet, Network: network.Name, VNI: subnet.VNI, Subnet: vrf.Subnet{Gateways: subnet.Gateways}}
+			changes = append(changes, machine.NewNetworkChange(call, false))
 		}
 	}
 	for {

@@ -21,11 +21,12 @@ type disk struct {
 	addresses map[fabric.Key]fabric.Address
 	bindings  map[fabric.BindingKey]fabric.Binding
 	networks  map[vrf.Key]*vrf.Record
+	votes     []byte
 	metadata  node.StoreMetadata
 }
 
 func (d *disk) clone() disk {
-	return disk{maps.Clone(d.addresses), maps.Clone(d.bindings), maps.Clone(d.networks), d.metadata}
+	return disk{maps.Clone(d.addresses), maps.Clone(d.bindings), maps.Clone(d.networks), d.votes, d.metadata}
 }
 
 func (d *disk) applyBatch(batch *node.StoreBatch) {
@@ -47,6 +48,9 @@ func (d *disk) applyBatch(batch *node.StoreBatch) {
 	}
 	for _, key := range batch.DeletedBindings {
 		delete(d.bindings, key)
+	}
+	if batch.Votes != nil {
+		d.votes = batch.Votes
 	}
 	d.metadata = batch.Metadata
 }
@@ -98,6 +102,7 @@ func (s *store) beginLoad(machine *reflector.Reflector) {
 	s.machine, s.unread, s.isLoading = machine, s.disk.loadTables(), true
 	machine.BeginRestore(s.disk.metadata)
 	machine.RestoreNetworks(slices.Collect(maps.Values(s.disk.networks)))
+	machine.RestoreVotes(s.disk.votes)
 	s.loadPart()
 }
 

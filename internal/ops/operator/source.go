@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 
 	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/client"
+	"bilvane.example/evpn/internal/replication/voting"
 )
 
 var errNoServingReflector = errors.New("no reflector is serving; see 'evpn show status'")
@@ -16,6 +18,28 @@ var errNoServingReflector = errors.New("no reflector is serving; see 'evpn show 
 // answer that has addresses and has sessions with most reflectors. So a paused one costs no timeout,
 // and one that is new or cut off is avoided. Failing that, it is the result of selectBestTable.
 func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
+	return f.selectReflector(ctx, func(status api.Status, candidates []*Node) bool {
+		return status.AddressCount > 0 && hasMajority(status.Reasons, candidates)
+	})
+}
+
+// SelectVoter returns the first serving reflector to answer that votes on network calls, and has sessions with a quorum.
+// Failing that, it is the result of selectBestTable, whose answer to a call names the obstacle.
+func (f *Fabric) SelectVoter(ctx context.Context) (*Node, error) {
+	return f.selectReflector(ctx, func(status api.Status, candidates []*Node) bool {
+		var members []fabric.RouterID
+		for _, candidate := range candidates {
+			members = append(members, candidate.RouterID)
+		}
+		slices.Sort(members)
+		isObstacle := func(reason api.Reason) bool {
+			return reason.Kind == api.ReasonDiskFailing || reason.Kind == api.ReasonMeshUnconfirmed
+		}
+		return !slices.ContainsFunc(status.Reasons, isObstacle) && voting.IsQuorum(members, func(id fabric.RouterID) bool { return !hasLostSession(status.Reasons, id) })
+	})
+}
+
+func (f *Fabric) selectReflector(ctx context.Context, isEligible func(status api.Status, candidates []*Node) bool) (*Node, error) {
 	candidates := f.listSourceCandidates()
 	candidates = candidates[:min(len(candidates), maxConcurrentQueries)]
 	ctx, cancel := context.WithCancel(ctx)
@@ -24,8 +48,7 @@ func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	answers, _ := askEach(ctx, f, candidates, func(index int) Query[api.Status] {
 		return func(client *client.Client, ctx context.Context) (api.Status, error) {
 			status, err := client.GetStatus(ctx)
-			isEligible := err == nil && status.IsServing && status.AddressCount > 0
-			if isEligible && hasMajority(status.Reasons, candidates) && source.CompareAndSwap(nil, candidates[index]) {
+			if err == nil && status.IsServing && isEligible(status, candidates) && source.CompareAndSwap(nil, candidates[index]) {
 				cancel()
 			}
 			return status, err
@@ -49,11 +72,15 @@ func (f *Fabric) listSourceCandidates() []*Node {
 func hasMajority(reasons api.Reasons, members []*Node) bool {
 	lostCount := 0
 	for _, member := range members {
-		if slices.ContainsFunc(reasons, func(reason api.Reason) bool { return isLostSession(reason) && reason.Peer == member.RouterID }) {
+		if hasLostSession(reasons, member.RouterID) {
 			lostCount++
 		}
 	}
 	return 2*lostCount < len(members)
+}
+
+func hasLostSession(reasons api.Reasons, id fabric.RouterID) bool {
+	return slices.ContainsFunc(reasons, func(reason api.Reason) bool { return isLostSession(reason) && reason.Peer == id })
 }
 
 // selectBestTable takes one answer per candidate, and returns the serving one that hears the most switches, and then has

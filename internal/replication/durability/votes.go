@@ -11,7 +11,7 @@ func (w *Writer) RestoreVotes(data []byte) { w.votes.data = data }
 
 // RecordVotes makes a commit of data due at once, and returns its position for AreNetworksStored.
 func (w *Writer) RecordVotes(data []byte) Position {
-	w.votes, w.networks.isAwaited = voteLog{data: data, isDirty: true}, true
+	w.votes = voteLog{data: data, isDirty: true}
 	w.networks.enqueued++
 	return w.networks.enqueued
 }

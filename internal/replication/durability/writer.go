@@ -182,7 +182,7 @@ func (w *Writer) GetDeadline(isRecovered bool) fabric.Instant {
 		// A failed commit is retried after the idle interval.
 	case len(w.dirty)+len(w.dirtyBindings)+len(w.networks.dirty) == 0 && !w.votes.isDirty && w.metadata.Retention == w.server.GetRetention() && (!isRecovered || w.metadata.SavedAt != 0):
 		return fabric.Never
-	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords, w.networks.isAwaited:
+	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords, w.networks.isAwaited, w.votes.isDirty:
 		interval = 0
 	case w.awaited > w.stored:
 		interval = min(w.parameters.AwaitedCommitInterval, time.Duration(max(1, w.batchKeyCount))*pausePerRecord)

@@ -24,6 +24,8 @@ type schedule struct {
 	isRefilling bool
 	// faultWeight is the number of faults per 1,000 steps.
 	faultWeight int
+	// stalledDisk and stalledReceiver are a node, or zero.
+	stalledDisk, stalledReceiver fabric.RouterID
 }
 
 func newSchedule(seed uint64) *schedule {
@@ -100,11 +102,15 @@ func (s *schedule) runStep() {
 		n.sendPacket(other.id, nil)
 	case draw < 110:
 		s.now = s.now.Add(time.Duration(s.random.Int64N(int64(time.Second))))
+	case draw < 114:
+		s.stalledDisk, s.stalledReceiver = n.id*fabric.RouterID(draw%2), other.id*fabric.RouterID(draw/2%2)
 	case draw < 200:
 		s.connect(n, other)
 	case draw < 450:
-		n.advanceDisk()
-	default:
+		if n.id != s.stalledDisk {
+			n.advanceDisk()
+		}
+	case n.id != s.stalledReceiver:
 		n.deliverPacket(other.id)
 	}
 	// The driver may deliver several messages before it calls Advance.

@@ -4,6 +4,7 @@ package vrfsync
 
 import (
 	"math/bits"
+	"slices"
 
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/vrf"
@@ -17,12 +18,30 @@ type Transport interface {
 
 // Peer is the state of one session. The zero value is that of a new one.
 type Peer struct {
-	// unsent has a bit for each bucket that the peer may lack a record of.
-	unsent [vrf.BucketCount / 64]uint64
+	// unsent has each bucket that the peer may lack a record of, and unsentDefinitions those in which that may be a definition.
+	unsent, unsentDefinitions bucketSet
 	// isAnswerDue means that the peer has sent its digests, and has not had the end of the answer.
 	isAnswerDue bool
 	// hasSentDigests stays set. isAnswerAwaited ends with the peer's answer.
 	hasSentDigests, isAnswerAwaited bool
+	hasReceivedDigests              bool
+}
+
+// bucketSet has a bit for each bucket.
+type bucketSet [vrf.BucketCount / 64]uint64
+
+func (set *bucketSet) add(bucket int) { set[bucket/64] |= 1 << (bucket % 64) }
+
+func (set *bucketSet) remove(bucket int) { set[bucket/64] &^= 1 << (bucket % 64) }
+
+func (set *bucketSet) isEmpty() bool { return *set == bucketSet{} }
+
+// takeFirst removes the lowest bucket of a set that is not empty.
+func (set *bucketSet) takeFirst() (bucket int) {
+	word := slices.IndexFunc(set[:], func(word uint64) bool { return word != 0 })
+	bucket = 64*word + bits.TrailingZeros64(set[word])
+	set.remove(bucket)
+	return bucket
 }
 
 // Open starts the comparison, unless table is empty. The peer then starts it, unless its own is empty too.
@@ -42,15 +61,14 @@ func (peer *Peer) sendDigests(table *vrf.Table, transport Transport) {
 // ReceiveDigests schedules the buckets that differ.
 func (peer *Peer) ReceiveDigests(table *vrf.Table, transport Transport, message *wire.NetworkDigests) {
 	peer.sendDigests(table, transport)
-	peer.isAnswerDue = true
+	peer.isAnswerDue, peer.hasReceivedDigests = true, true
 	for bucket, digest := range table.GetDigests() {
 		if len(message.Digests) == 0 && digest != 0 || len(message.Digests) > 0 && digest != message.Digests[bucket] {
-			peer.markBucket(bucket)
+			peer.unsent.add(bucket)
+			peer.unsentDefinitions.add(bucket)
 		}
 	}
 }
-
-func (peer *Peer) markBucket(bucket int) { peer.unsent[bucket/64] |= 1 << (bucket % 64) }
 
 // NoteRecords follows the arrival of message.
 func (peer *Peer) NoteRecords(message *wire.NetworkRecords) {
@@ -62,7 +80,7 @@ func (peer *Peer) IsAnswerAwaited() bool { return peer.isAnswerAwaited }
 
 // HasUnsent reports whether SendBuckets has work.
 func (peer *Peer) HasUnsent() bool {
-	return peer.isAnswerDue || peer.unsent != [len(peer.unsent)]uint64{}
+	return peer.isAnswerDue || !peer.unsent.isEmpty()
 }
 
 // HasSentTable reports whether the peer had, or has been sent, every record of the table, provided that each change has gone to SendChanges.
@@ -75,8 +93,28 @@ func (peer *Peer) SendChanges(transport Transport, message *wire.NetworkRecords,
 		return
 	}
 	for _, record := range message.Records {
-		peer.markBucket(record.GetBucket())
+		if peer.unsent.add(record.GetBucket()); record.IsDefinition() {
+			peer.unsentDefinitions.add(record.GetBucket())
+		}
 	}
+}
+
+// HasSentDefinitions is HasSentTable for the records that are a vrf.Key.IsDefinition.
+func (peer *Peer) HasSentDefinitions() bool {
+	return (peer.hasReceivedDigests || !peer.hasSentDigests) && peer.unsentDefinitions.isEmpty()
+}
+
+// SendDefinitions is SendBuckets for those records. budget counts the other records of their buckets too.
+func (peer *Peer) SendDefinitions(table *vrf.Table, transport Transport, window, budget int) int {
+	var message wire.NetworkRecords
+	for !peer.unsentDefinitions.isEmpty() && budget > 0 && transport.GetBacklog() < window {
+		records := table.ListBucket(peer.unsentDefinitions.takeFirst())
+		message.Records, budget = append(message.Records, vrf.SelectDefinitions(records)...), budget-len(records)
+	}
+	if len(message.Records) > 0 {
+		transport.Send(&message)
+	}
+	return budget
 }
 
 // SendBuckets sends unsent buckets until the backlog has window bytes or it has sent budget records, and returns the remaining budget.
@@ -85,12 +123,12 @@ func (peer *Peer) SendBuckets(table *vrf.Table, transport Transport, window, bud
 	if !peer.HasUnsent() || transport.GetBacklog() >= window {
 		return budget
 	}
-	for word := range peer.unsent {
-		for ; peer.unsent[word] != 0 && len(message.Records) < budget; peer.unsent[word] &= peer.unsent[word] - 1 {
-			message.Records = append(message.Records, table.ListBucket(64*word+bits.TrailingZeros64(peer.unsent[word]))...)
-		}
+	for !peer.unsent.isEmpty() && len(message.Records) < budget {
+		bucket := peer.unsent.takeFirst()
+		peer.unsentDefinitions.remove(bucket)
+		message.Records = append(message.Records, table.ListBucket(bucket)...)
 	}
-	if peer.unsent == [len(peer.unsent)]uint64{} {
+	if peer.unsent.isEmpty() {
 		message.IsFinal, peer.isAnswerDue = peer.isAnswerDue, false
 	}
 	if message.IsFinal || len(message.Records) > 0 {

@@ -81,3 +81,26 @@ func TestSlowPeerGetsEveryChangeWithoutQueue(t *testing.T) {
 	}
 	synchronizeTables(t, &sender, &receiver)
 }
+
+func TestSkippedDefinitionsAreSentAheadOfOtherRecords(t *testing.T) {
+	var sender, receiver endpoint
+	sender.addNetwork(1)
+	if sender.Open(&sender.table, &sender); sender.HasSentDefinitions() {
+		t.Error("the definitions count as sent before the peer's digests have arrived")
+	}
+	synchronizeTables(t, &sender, &receiver)
+	sender.output = make([]wire.Message, testWindow)
+	declaration := &vrf.Record{Key: vrf.GetDeclarationKey(1, 0), Sequence: 1}
+	sender.table.Merge(declaration)
+	if sender.SendChanges(&sender, &wire.NetworkRecords{Records: []*vrf.Record{declaration}}, testWindow); !sender.HasSentDefinitions() {
+		t.Error("a skipped declaration counts as a definition")
+	}
+	network := sender.addNetwork(2)
+	if sender.SendChanges(&sender, &wire.NetworkRecords{Records: []*vrf.Record{network}}, testWindow); sender.HasSentDefinitions() {
+		t.Error("a skipped network counts as sent")
+	}
+	sender.SendDefinitions(&sender.table, &sender, testWindow+1, testBudget)
+	if sent, _ := sender.output[len(sender.output)-1].(*wire.NetworkRecords); !sender.HasSentDefinitions() || sent == nil || !slices.Equal(sent.Records, []*vrf.Record{network}) {
+		t.Errorf("SendDefinitions sent %+v, expected only the network", sent)
+	}
+}

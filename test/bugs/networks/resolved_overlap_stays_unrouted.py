@@ -9,6 +9,7 @@ only from a switch with a complete mesh, so the rack keeps "not routed", and rac
 import time
 
 from harness.fabric import run_scenario
+from harness.quorum import override_quorum
 from harness.routing import create_network, start_guest
 from harness.system import require_condition, wait_until
 
@@ -26,7 +27,8 @@ def check_product(fabric, is_control):
     fabric.api_timeout = 25
     time.sleep(2)
     fabric.call_api("reflector-1", "networks/add-subnet", {"network": "blue", "vni": 102, "gateways": ["10.0.2.1/24"]})
-    fabric.call_api("reflector-3", "networks/add-subnet", {"network": "blue", "vni": 103, "gateways": ["10.0.2.1/24"]})
+    with override_quorum(fabric, "reflector-3"):
+        fabric.call_api("reflector-3", "networks/add-subnet", {"network": "blue", "vni": 103, "gateways": ["10.0.2.1/24"]})
     fabric.set_drop_rules([])
     require_condition(lambda: all(count_conflicts(fabric, name) == 2 for name in ("reflector-1", "switch-1", "switch-2")), "the conflict is listed", 20)
     time.sleep(5)

@@ -12,11 +12,11 @@ def check_product(fabric, is_control):
     def list_names(node):
         return [network["name"] for network in fabric.call_api(node, "networks") or []]
 
-    fabric.build_inventory({1: [1], 2: [2]})
+    fabric.build_inventory({1: [1], 2: [2]}, 3)
     fabric.start_fabric()
     add_network(fabric, "blue", 5001, [101])
     if not is_control:
-        fabric.partition_nodes(["rr-1", "leaf-1"], ["rr-2", "leaf-2"])
+        fabric.partition_nodes(["rr-1", "rr-3", "leaf-1"], ["rr-2", "leaf-2"])
     for change in ("delete blue --force", "create red --vni 5002"):
         fabric.run_evpn(f"network {change} --node rr-1 -i inventory.yaml", 0)
     commands = [f"network {change} --node rr-2 -i inventory.yaml" for change in ("create blue --vni 5001", "delete red")]

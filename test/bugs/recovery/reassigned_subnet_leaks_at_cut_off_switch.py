@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""No packet of one network reaches a subnet of another: at a switch that is cut off, or after conflicting definitions in a partition.
+"""No packet of one network reaches a subnet of another: at a switch that is cut off, or after conflicting definitions in a partition
+whose sides override the quorum.
 
 leaf-1 has racks 1 and 2, and routes between them by outdated records. --control leaves out the partitions.
 """
 from harness.deployment import require_condition, run_scenario
 from harness.guests import receive_all
+from harness.quorum import override_quorum
 from harness.routed import add_network, attach_guest
 from harness.system import run_command
 
@@ -43,8 +45,9 @@ def check_product(fabric, is_control):
 
     change_network("remove-subnet red --vni 102", "rr-1")
     fabric.partition_nodes(["rr-1", "leaf-1"], ["rr-2", "leaf-2"])
-    change_network("add-subnet blue --vni 102 --gateway 10.0.2.1/24 --force", "rr-1")
-    change_network("add-subnet red --vni 102 --gateway 10.0.2.1/24 --force", "rr-2")
+    with override_quorum(fabric, "rr-1", "rr-2"):
+        change_network("add-subnet blue --vni 102 --gateway 10.0.2.1/24 --force", "rr-1")
+        change_network("add-subnet red --vni 102 --gateway 10.0.2.1/24 --force", "rr-2")
     require_condition(lambda: count_delivered(blue) == 0, "rack 2 takes only the later definition")
     run_command("nft flush ruleset")
     require_condition(lambda: all(fabric.get_status(name)["detail"]["routing"]["conflicts"] == 1 for name in ("leaf-1", "leaf-2")), "both switches have the conflict")

@@ -9,12 +9,12 @@ from harness.system import run_command
 
 
 def check_product(fabric, is_control):
-    fabric.build_inventory({1: [1], 2: [2]})
+    fabric.build_inventory({1: [1], 2: [2]}, 3)
     fabric.start_fabric()
     add_network(fabric, "blue", 5001, [])
     require_condition(lambda: all("blue" in list_subnet_vnis(fabric, name) for name in ("rr-1", "rr-2")), "each reflector has the network")
     if not is_control:
-        fabric.partition_nodes(["rr-1", "leaf-1"], ["rr-2", "leaf-2"])
+        fabric.partition_nodes(["rr-1", "rr-3", "leaf-1"], ["rr-2", "leaf-2"])
     fabric.run_evpn("network delete blue --force --node rr-1 -i inventory.yaml --timeout 30s", 0)
     if is_control:
         require_condition(lambda: not list_subnet_vnis(fabric, "rr-2"), "rr-2 has the deletion")
