@@ -17,13 +17,15 @@ const (
 	maxConnections = 512
 	// maxLongPolls bounds, per listener, the further connections whose handler waits for an event.
 	maxLongPolls = 16384
-	// evictionDelay is how long a client may keep the server waiting before a new one may take its slot.
+	// maxSlowConnections bounds, per listener, the further connections whose client has kept the server waiting for evictionDelay.
+	// In a burst, a client that makes many handshakes at once is that slow.
+	maxSlowConnections = 4096
 	evictionDelay        = 250 * time.Millisecond
 	evictionPollInterval = 10 * time.Millisecond
 )
 
-// evictingListener has at most maxConnections open. At the limit it closes the connection whose client
-// has kept it waiting longest, so slow clients lock out nobody. A running handler is never interrupted.
+// evictingListener has at most maxConnections open, besides the slow ones. At the limit of those it closes the connection whose
+// client has kept it waiting longest, so slow clients lock out nobody. A running handler is never interrupted.
 type evictingListener struct {
 	net.Listener
 	isClosed    atomic.Bool
@@ -69,22 +71,32 @@ func (listener *evictingListener) Accept() (net.Conn, error) {
 func (listener *evictingListener) admitConnection(added *clientConnection) (isAdmitted bool) {
 	listener.mutex.Lock()
 	defer listener.mutex.Unlock()
-	if len(listener.connections)-listener.longPollCount >= limitByDescriptors(maxConnections, 16) {
-		var slowest *clientConnection
-		earliest := time.Now().Add(-evictionDelay)
-		for connection := range listener.connections {
-			if since := connection.waitingSince.Load(); since != nil && since.Before(earliest) && !connection.isInHandler.Load() {
-				slowest, earliest = connection, *since
-			}
-		}
-		if slowest == nil {
+	if excessCount := len(listener.connections) - listener.longPollCount - limitByDescriptors(maxConnections, 16); excessCount >= 0 {
+		slowest, slowCount := listener.findSlowConnections()
+		if slowCount <= excessCount {
 			return false
 		}
-		delete(listener.connections, slowest)
-		slowest.Conn.Close()
+		if excessCount >= limitByDescriptors(maxSlowConnections, 16) {
+			delete(listener.connections, slowest)
+			slowest.Conn.Close()
+		}
 	}
 	listener.connections[added] = struct{}{}
 	return true
+}
+
+// findSlowConnections needs the mutex. slowest is nil if count is zero.
+func (listener *evictingListener) findSlowConnections() (slowest *clientConnection, count int) {
+	bound := time.Now().Add(-evictionDelay)
+	earliest := bound
+	for connection := range listener.connections {
+		if since := connection.waitingSince.Load(); since != nil && since.Before(bound) && !connection.isInHandler.Load() {
+			if count++; since.Before(earliest) {
+				slowest, earliest = connection, *since
+			}
+		}
+	}
+	return slowest, count
 }
 
 func (listener *evictingListener) Close() error {

@@ -36,8 +36,9 @@ func TestSlowClientsAreEvictedButRunningHandlerIsNot(t *testing.T) {
 	}()
 	<-started
 
+	limit := maxConnections + limitByDescriptors(maxSlowConnections, 16)
 	var slowClients []net.Conn
-	for index := range maxConnections + excessCount {
+	for index := range limit + excessCount {
 		connection, err := unixsocket.Dial(t.Context(), path)
 		if err != nil {
 			t.Fatal(err)
@@ -64,7 +65,7 @@ func TestSlowClientsAreEvictedButRunningHandlerIsNot(t *testing.T) {
 			}
 		}
 	}
-	if openCount > maxConnections {
-		t.Errorf("%d slow clients are connected, expected at most %d", openCount, maxConnections)
+	if openCount > limit {
+		t.Errorf("%d slow clients are connected, expected at most %d", openCount, limit)
 	}
 }

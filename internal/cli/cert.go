@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ type certOptions struct {
 	reflectors, switches, racks  []string
 	operators, readers, agents   []string
 	agentRacks                   []uint
+	// currentDirectory is the tls_directory of the inventory, or empty.
+	currentDirectory string
 }
 
 func newCertCommand() *cobra.Command {
@@ -133,13 +136,16 @@ func (options *certOptions) listInventoryMembers() ([]deploy.Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--inventory: %w", err)
 	}
+	if options.currentDirectory = inventory.TLSDirectory; inventory.TLSDirectory != "" && !filepath.IsAbs(inventory.TLSDirectory) {
+		options.currentDirectory = filepath.Join(inventory.ConfigDirectory, inventory.TLSDirectory)
+	}
 	return inventory.ListMembers(), nil
 }
 
 // openAuthority creates none for a renewal, because no node would accept its certificates.
 func (options *certOptions) openAuthority() (*pki.Authority, error) {
 	if !options.shouldRenew {
-		return pki.OpenAuthority(options.directory)
+		return pki.OpenNextAuthority(options.directory, options.currentDirectory)
 	}
 	authority, err := pki.LoadAuthority(options.directory)
 	if err != nil {

@@ -37,7 +37,7 @@ func (mode *SealingMode) UnmarshalText(text []byte) (err error) {
 // Sealing configures the authentication and encryption of datagrams.
 type Sealing struct {
 	Mode SealingMode `yaml:"sealing,omitempty"`
-	// Secrets names those of the node's .secret file that the node accepts. It prefers the highest. Nil is FirstSecret.
+	// Secrets names those of the node's .secret file that the node accepts. It prefers the last. Nil is FirstSecret.
 	Secrets []SecretID `yaml:"secrets,omitempty,flow"`
 }
 
@@ -55,16 +55,26 @@ func (sealing Sealing) ListSecrets() []SecretID {
 	return slices.Compact(slices.Sorted(slices.Values(sealing.Secrets)))
 }
 
+// RankSecrets is ListSecrets with the preferred one last.
+func (sealing Sealing) RankSecrets() []SecretID {
+	ranked := sealing.ListSecrets()
+	if len(ranked) < 2 {
+		return ranked
+	}
+	preferred := sealing.Secrets[len(sealing.Secrets)-1]
+	return append(slices.DeleteFunc(ranked, func(id SecretID) bool { return id == preferred }), preferred)
+}
+
 // StepTowards returns the settings that are at most stepCount modes from the end of sealingModes opposite to target,
-// but not behind sealing, with the secrets of both. Neither mode may be SealingAuto.
+// but not behind sealing, with the secrets of both and the preference of target. Neither mode may be SealingAuto.
 func (sealing Sealing) StepTowards(target Sealing, stepCount int) Sealing {
 	from, to := slices.Index(sealingModes, cmp.Or(sealing.Mode, SealingOff)), slices.Index(sealingModes, cmp.Or(target.Mode, SealingOff))
 	index := max(from, min(to, stepCount))
 	if to < from {
 		index = min(from, max(to, len(sealingModes)-1-stepCount))
 	}
-	step := Sealing{Mode: sealingModes[index], Secrets: slices.Concat(sealing.ListSecrets(), target.ListSecrets())}
-	step.Secrets = step.ListSecrets()
+	step := Sealing{Mode: sealingModes[index], Secrets: slices.Concat(sealing.RankSecrets(), target.RankSecrets())}
+	step.Secrets = step.RankSecrets()
 	return step
 }
 
@@ -80,9 +90,10 @@ func (check *validator) requireSealing(process *Process, files TLS) {
 // SetSealing replaces the sealing of any role's configuration.
 func (process *Process) SetSealing(sealing Sealing) { process.Sealing = sealing }
 
-// mergeSealing takes that of next, unless it is meant for another endpoint or certificate file, which need a restart.
+// mergeSealing takes that of next, unless it depends on another endpoint or certificate file, which need a restart. A node that
+// seals already takes it in any case, because its next process must find peers that accept its secret.
 func (process *Process) mergeSealing(next Process, hasSameFiles bool) {
-	if hasSameFiles && process.Listen == next.Listen {
+	if hasSameFiles && process.Listen == next.Listen || !process.Sealing.IsOff() {
 		process.Sealing = next.Sealing
 	}
 }

@@ -42,7 +42,8 @@ func (source sealingSource) loadSettings() (seal.Settings, error) {
 	if err != nil {
 		return seal.Settings{}, fmt.Errorf("sealing: %w", err)
 	}
-	loaded, ids := seal.Settings{Mode: source.Mode, Secrets: seal.Secrets{}}, source.ListSecrets()
+	ids := source.RankSecrets()
+	loaded := seal.Settings{Mode: source.Mode, Secrets: seal.Secrets{}, PreferredID: ids[len(ids)-1]}
 	if source.Mode == config.SealingAuto {
 		if _, hasFirst := available[config.FirstSecret]; !hasFirst && slices.Equal(ids, []config.SecretID{config.FirstSecret}) {
 			return seal.Settings{Mode: config.SealingOff}, nil
@@ -120,7 +121,7 @@ func (state *sealing) checkNextStart(next any) error {
 type sealingChange struct{ running, target config.Sealing }
 
 func describeSettings(settings seal.Settings) config.Sealing {
-	return config.Sealing{Mode: settings.Mode, Secrets: slices.Sorted(maps.Keys(settings.Secrets))}
+	return config.Sealing{Mode: settings.Mode, Secrets: settings.RankSecrets()}
 }
 
 // planChange returns nil if next has the same effect as the running settings.

@@ -46,10 +46,14 @@ type Authority struct {
 }
 
 // OpenAuthority loads the authority in directory, and creates one if directory has neither of its files.
-func OpenAuthority(directory string) (*Authority, error) {
+func OpenAuthority(directory string) (*Authority, error) { return OpenNextAuthority(directory, "") }
+
+// OpenNextAuthority is OpenAuthority for a fabric whose nodes may have files in currentDirectory. If those have no secret,
+// a new authority gets none either: each node would begin to require it at its own next start.
+func OpenNextAuthority(directory, currentDirectory string) (*Authority, error) {
 	certificatePath, keyPath := filepath.Join(directory, certificateFileName), filepath.Join(directory, keyFileName)
 	if isMissing(certificatePath) && isMissing(keyPath) {
-		if err := createAuthority(certificatePath, keyPath); err != nil {
+		if err := createAuthority(certificatePath, keyPath, !lacksFirstSecret(currentDirectory)); err != nil {
 			return nil, fmt.Errorf("create certificate authority in %s: %w", directory, err)
 		}
 	}
@@ -73,7 +77,7 @@ func isMissing(path string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-func createAuthority(certificatePath, keyPath string) error {
+func createAuthority(certificatePath, keyPath string, hasSecret bool) error {
 	certificate, key, err := createKeyPair(&x509.Certificate{
 		Subject: pkix.Name{CommonName: "evpn fabric CA"}, KeyUsage: x509.KeyUsageCertSign,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
@@ -84,8 +88,10 @@ func createAuthority(certificatePath, keyPath string) error {
 	if err := os.MkdirAll(filepath.Dir(keyPath), 0o700); err != nil {
 		return err
 	}
-	if err := createFirstSecret(filepath.Dir(keyPath)); err != nil {
-		return err
+	if hasSecret {
+		if err := createFirstSecret(filepath.Dir(keyPath)); err != nil {
+			return err
+		}
 	}
 	return errors.Join(writeKeyFile(keyPath, key), atomicfile.Write(certificatePath, bytes.NewReader(certificate), 0o644))
 }

@@ -110,6 +110,18 @@ func addSecret(directory string, secrets seal.Secrets, id config.SecretID) error
 	return writeKeyFile(filepath.Join(directory, secretsFileName), encodeSecrets(secrets, node.Identity{}))
 }
 
+// lacksFirstSecret reports whether directory has the files of nodes, and none has config.FirstSecret.
+func lacksFirstSecret(directory string) bool {
+	// A directory that cannot be listed shows nothing.
+	nodePaths, _ := listNodeFiles(directory)
+	for _, path := range nodePaths {
+		if secrets, err := LoadSecrets(GetSecretsPath(path)); err != nil || secrets[config.FirstSecret] != (seal.Secret{}) {
+			return false
+		}
+	}
+	return len(nodePaths) > 0
+}
+
 // createFirstSecret keeps the secrets of a directory that has some, as when the authority of a fabric is replaced.
 func createFirstSecret(directory string) error {
 	secrets, err := loadFabricSecrets(directory)

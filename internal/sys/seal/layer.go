@@ -4,7 +4,9 @@ package seal
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
+	"slices"
 	"unsafe"
 
 	"bilvane.example/evpn/api"
@@ -33,8 +35,19 @@ type Settings struct {
 	// Mode is never config.SealingAuto.
 	Mode    config.SealingMode
 	Secrets Secrets
+	// PreferredID is the secret to which the sessions are renewed. The default is the highest.
+	PreferredID config.SecretID
 	// Racks holds, in a switch, the endpoints of its links. Those use rack secrets, and no other peer may.
 	Racks map[fabric.Endpoint]bool
+}
+
+// RankSecrets returns the keys of Secrets in ascending order, but the preferred one last.
+func (settings *Settings) RankSecrets() []config.SecretID {
+	ids := slices.Sorted(maps.Keys(settings.Secrets))
+	if index := slices.Index(ids, settings.PreferredID); index >= 0 {
+		return append(slices.Delete(ids, index, index+1), settings.PreferredID)
+	}
+	return ids
 }
 
 // Network is the network below a layer.
@@ -54,7 +67,7 @@ type Layer struct {
 	self     fabric.Endpoint
 	getNow   func() fabric.Instant
 	settings Settings
-	// secretIDs has the keys of settings.Secrets in ascending order.
+	// secretIDs is settings.RankSecrets.
 	secretIDs []config.SecretID
 	status    api.SealingStatus
 	peers     map[fabric.Endpoint]*peer

@@ -95,7 +95,7 @@ func (layer *Layer) addPeer(endpoint fabric.Endpoint) *peer {
 // still use them until they get an unsealed datagram.
 func (layer *Layer) Configure(settings Settings) {
 	previous := layer.settings
-	layer.settings, layer.secretIDs, layer.sweepAt = settings, slices.Sorted(maps.Keys(settings.Secrets)), 0
+	layer.settings, layer.secretIDs, layer.sweepAt = settings, settings.RankSecrets(), 0
 	if settings.Mode == config.SealingOff {
 		return
 	}
@@ -181,8 +181,8 @@ func (layer *Layer) expireHeld(now fabric.Instant, pending *pendingHandshake) {
 }
 
 // sweepPeers repeats the handshakes that datagrams wait for, and ends those that nothing needs.
-// During a change of the secret it renews every older
-// session, because an idle one would lose its next datagram once the peer has dropped that secret.
+// During a change of the secret it renews every session of another
+// than the preferred one, because an idle one would lose its next datagram once the peer has dropped that secret.
 func (layer *Layer) sweepPeers(now fabric.Instant) {
 	layer.sweepAt = now.Add(sweepInterval)
 	for endpoint, target := range layer.handshaking {
