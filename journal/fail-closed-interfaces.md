@@ -74,6 +74,22 @@ What is worse than with the chain:
 - **Open:** a macvlan reassembles IPv4 multicast and broadcast (`ip_check_defrag`), and the result exceeds the MTU. Behind an accepting filter 0 of 5 such datagrams arrive, and 5 of 5 fragmented unicast ones.
   Redirecting those fragments in an earlier filter would let a guest bypass its rate limit. The script is `accepting_filter_drops_multicast_fragments`.
 
+## A firewall's reload
+
+A tester (a model) ran `nft flush ruleset` behind an accepting filter. The host got the guest's broadcasts for 0.8 s, and 150 of 150 while the rack process was stopped: the macvlan passes them up, and only the rules dropped them.
+
+| option | |
+|---|---|
+| netlink notifications instead of polling | not built. It shortens the gap, and does nothing for a stopped process |
+| a table with the `owner` flag | not built. A flush spares it only while its process runs |
+| an earlier tc filter that redirects multicast | not built. Multicast would bypass the hypervisor's rate limit |
+| an earlier tc filter with `skbedit ptype otherhost` | not built. It needs priority 1, which other programs use, and the kernel of these tests lacks the action |
+| **a tcx program that sets `PACKET_OTHERHOST`** | four instructions, before every tc filter. IPv4, IPv6 and ARP discard such a packet, but tc and the macvlan ignore the type |
+
+The program is attached without a link, so it stays with the interface. It also outlasts the deletion of the ingress qdisc.
+An attach took 7.0, 6.2 and 6.6 ms, against 6.5, 6.3 and 6.5 (medians of 40, alternating). The library adds 1.4 MB to the binary.
+The rules stay for kernels before 6.6 and for a process that may not load a program. There the gap remains, and the attach does not fail, because that would refuse every guest with libvirt's rate limit.
+
 ## Detach
 
 Setting the interface down would be enough until some network manager sets it up, so the redirection stays too. Its target is gone, so it drops. `--return-to-host` is the former behavior.

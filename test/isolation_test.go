@@ -47,7 +47,7 @@ func TestGuestReachesHostOnlyOnRequest(t *testing.T) {
 		}
 	}
 	// Each change happens while no process could repair it.
-	for _, change := range []string{"nft flush ruleset", "tc qdisc delete dev vnet0 ingress", addAcceptingFilter} {
+	for _, change := range []string{"nft flush ruleset", "tc qdisc delete dev vnet0 ingress", addAcceptingFilter, "nft flush ruleset"} {
 		nodes.killNode("rack1")
 		host.expectSuccess(change)
 		expectIsolation("after a crash and " + change)

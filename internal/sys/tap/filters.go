@@ -39,7 +39,7 @@ func listFilters(handle *netlink.Handle, index int) (own []*netlink.U32, hasOthe
 // redirectByFilter adds its filter before it deletes an earlier one, so that no frame reaches the host in between.
 func redirectByFilter(handle *netlink.Handle, fromIndex, toIndex int) (hasOtherFilter bool, err error) {
 	previous, hasOtherFilter, err := listFilters(handle, fromIndex)
-	if err != nil || len(previous) == 1 && previous[0].Priority == filterPriority && slices.ContainsFunc(previous[0].Actions, func(action netlink.Action) bool {
+	if err != nil || len(previous) == 1 && previous[0].Priority == filterPriority && previous[0].Sel.Nkeys == 0 && slices.ContainsFunc(previous[0].Actions, func(action netlink.Action) bool {
 		mirred, isMirred := action.(*netlink.MirredAction)
 		return isMirred && mirred.Ifindex == toIndex
 	}) {
@@ -50,6 +50,8 @@ func redirectByFilter(handle *netlink.Handle, fromIndex, toIndex int) (hasOtherF
 		return hasOtherFilter, err
 	}
 	filter := newFilter(fromIndex, filterPriority)
+	// The default selector has a key of 4 bytes, which a shorter payload does not match.
+	filter.Sel = &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL}
 	filter.Actions = []netlink.Action{netlink.NewMirredAction(toIndex)}
 	if err := handle.FilterAdd(filter); err != nil {
 		return hasOtherFilter, err

@@ -36,6 +36,7 @@ type redirection struct {
 	wasRedirected, wasUp bool
 	// formerGroup is its device group then, or the default if that was redirectedGroup.
 	formerGroup int
+	isMarked    bool
 }
 
 func getOwnName(guestIndex int) string { return fmt.Sprint(ownNamePrefix, guestIndex) }
@@ -82,6 +83,7 @@ func removeFormerRedirection(identity Identity) error {
 		return err
 	}
 	former.remove()
+	_ = removeMarkers(identity.Index) // It fails on a kernel without tcx.
 	return former.handle.LinkSetUp(newLink(identity.Index))
 }
 
@@ -159,6 +161,7 @@ func (device *Device) connectLinks(guest netlink.Link) error {
 		mtuErr); err != nil {
 		return fmt.Errorf("set up %s: %w", device.name, err)
 	}
+	device.markFrames()
 	if err := device.redirection.repairLinks(guest, own); err != nil || guest.Attrs().Flags&net.FlagUp != 0 {
 		return err
 	}
@@ -233,7 +236,7 @@ func (redirection *redirection) setGuestDown() {
 	_ = redirection.handle.LinkSetDown(newLink(redirection.guestIndex))
 }
 
-// remove returns the interface to the host.
+// remove deletes the filter, the macvlan and the group of the interface.
 func (redirection *redirection) remove() {
 	_ = redirection.handle.FilterDel(newFilter(redirection.guestIndex, filterPriority))
 	removeMacvlan(redirection.handle, redirection.guestIndex)

@@ -147,7 +147,7 @@ func (device *Device) Verify() error {
 		return err
 	}
 	if device.redirection != nil {
-		if device.redirection.repair() == nil {
+		if device.markFrames(); device.redirection.repair() == nil {
 			return nil
 		}
 		// The first attempt may have timed out while the process was paused, or raced another program's change.
@@ -174,7 +174,7 @@ func (device *Device) Release(shouldReturnToHost bool) {
 	switch {
 	case device.redirection == nil:
 	case shouldReturnToHost:
-		device.redirection.remove()
+		device.returnToHost()
 	default:
 		device.redirection.setGuestDown()
 	}
@@ -200,7 +200,7 @@ func (device *Device) restoreInterface() {
 		device.redirection.setGuestDown()
 	}
 	if !device.redirection.wasRedirected {
-		device.redirection.remove()
+		device.returnToHost()
 	}
 	device.prepareLastClose()
 	device.Close()
