@@ -1,8 +1,10 @@
 package dhcp
 
 import (
+	"bytes"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/insomniacslk/dhcp/dhcpv4"
@@ -95,12 +97,30 @@ func TestIPv6Answers(t *testing.T) {
 	}
 }
 
+// encodeCompressedNames returns a request with a long name and pointers to it, in its own option or within an address of an IA_NA.
+func encodeCompressedNames(isNested bool) []byte {
+	names := slices.Concat(bytes.Repeat([]byte("\x01a"), 200), []byte{0}, bytes.Repeat([]byte{0xc0, 0}, 400))
+	var option dhcpv6.Option = &dhcpv6.OptionGeneric{OptionCode: dhcpv6.OptionDomainSearchList, OptionData: names}
+	if isNested {
+		address := &dhcpv6.OptIAAddress{IPv6Addr: declaredIPv6, Options: dhcpv6.AddressOptions{Options: dhcpv6.Options{option}}}
+		option = &dhcpv6.OptIANA{Options: dhcpv6.IdentityOptions{Options: dhcpv6.Options{address}}}
+	}
+	request, _ := dhcpv6.NewSolicit(guestMAC.AppendTo(nil), dhcpv6.WithOption(option))
+	return packet.AppendUDPv6(nil, &packet.UDPv6{SourceMAC: guestMAC, SourcePort: clientPortV6, DestinationPort: serverPortV6, Payload: request.ToBytes()})
+}
+
+// FuzzAnswer bounds the work by the allocations, which do not depend on the host's load.
 func FuzzAnswer(f *testing.F) {
+	f.Add(encodeCompressedNames(false))
+	f.Add(encodeCompressedNames(true))
 	f.Add(encodeIPv4Request(dhcpv4.MessageTypeDiscover))
 	f.Add(encodeIPv6Request(dhcpv6.MessageTypeRenew, declaredIPv6))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if !IsRequest(frame) {
 			return
+		}
+		if count, limit := testing.AllocsPerRun(1, func() { newOffer().Answer(frame) }), 200+2*len(frame); count > float64(limit) {
+			t.Errorf("a frame of %d bytes takes %v allocations, expected at most %d", len(frame), count, limit)
 		}
 		if reply, isServed := newOffer().Answer(frame); reply != nil && (!isServed || packet.GetSource(reply) != vrf.GatewayMAC) {
 			t.Errorf("the reply is %x with isServed %t, expected a frame from the gateway", reply, isServed)

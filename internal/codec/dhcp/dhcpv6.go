@@ -1,6 +1,7 @@
 package dhcp
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"time"
@@ -17,10 +18,45 @@ const serverPortV6, clientPortV6 = 547, 546
 // RouterLifetime is that of a router advertisement. A rack repeats it well within that.
 const RouterLifetime = 30 * time.Minute
 
+// The sizes of the fields that precede the options of a message, of an IA_NA and of an address (RFC 8415 sections 8, 21.4 and 21.6).
+const messageFieldsSize, associationFieldsSize, addressFieldsSize = 4, 12, 24
+
+// selectOptions returns message with only the options that answerIPv6 reads, or nil if it is malformed. The library parses
+// every option at any depth, and takes cubic time for a name with compression pointers.
+func selectOptions(message []byte) []byte {
+	return filterOptions(message, messageFieldsSize, func(code dhcpv6.OptionCode, value []byte) (selected []byte, isKept bool) {
+		if code != dhcpv6.OptionIANA {
+			return value, code == dhcpv6.OptionClientID || code == dhcpv6.OptionServerID || code == dhcpv6.OptionRapidCommit
+		}
+		return filterOptions(value, associationFieldsSize, func(code dhcpv6.OptionCode, value []byte) ([]byte, bool) {
+			return value[:min(len(value), addressFieldsSize)], code == dhcpv6.OptionIAAddr
+		}), true
+	})
+}
+
+// filterOptions returns the first fieldsSize bytes of data and what filter keeps of the options after them, or nil if data is truncated.
+func filterOptions(data []byte, fieldsSize int, filter func(code dhcpv6.OptionCode, value []byte) (selected []byte, isKept bool)) []byte {
+	if len(data) < fieldsSize {
+		return nil
+	}
+	result := slices.Clone(data[:fieldsSize])
+	for data = data[fieldsSize:]; len(data) > 0; {
+		if len(data) < 4 || len(data) < 4+int(binary.BigEndian.Uint16(data[2:])) {
+			return nil
+		}
+		code, end := binary.BigEndian.Uint16(data), 4+int(binary.BigEndian.Uint16(data[2:]))
+		if value, isKept := filter(dhcpv6.OptionCode(code), data[4:end]); isKept {
+			result = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(result, code), uint16(len(value))), value...)
+		}
+		data = data[end:]
+	}
+	return result
+}
+
 // answerIPv6 follows RFC 8415 section 18.3. The server's DUID is the same in every rack, so a lease survives a migration.
 func (offer *Offer) answerIPv6(udp *packet.UDPv6) (reply []byte, isServed bool) {
 	addresses, serverID := offer.ListAddresses(true), &dhcpv6.DUIDLL{HWType: iana.HWTypeEthernet, LinkLayerAddr: vrf.GatewayMAC.AppendTo(nil)}
-	request, err := dhcpv6.MessageFromBytes(udp.Payload)
+	request, err := dhcpv6.MessageFromBytes(selectOptions(udp.Payload))
 	if err != nil || len(addresses) == 0 || udp.SourceMAC != offer.MAC || request.Options.ServerID() != nil && !serverID.Equal(request.Options.ServerID()) {
 		return nil, false
 	}

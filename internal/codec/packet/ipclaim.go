@@ -2,7 +2,6 @@ package packet
 
 import (
 	"cmp"
-	"encoding/binary"
 
 	"bilvane.example/evpn/api/fabric"
 )
@@ -36,45 +35,37 @@ type IPClaim struct {
 // DecodeIPClaim returns the claim of a frame with at least EthernetHeaderSize bytes, or the zero value.
 // A VLAN has IPs of its own, so a frame on one claims none.
 func DecodeIPClaim(frame []byte) IPClaim {
-	const vlanIDMask = 0x0fff
 	switch etherType := GetEtherType(frame); {
+	case etherType == EtherTypeIPv4:
+		return IPClaim{}
 	case HasARPType(frame):
 		arp, _ := DecodeARP(frame)
 		return arp.getClaim(GetDestination(frame).IsMulticast())
-	case etherType == EtherTypeIPv6:
-		return decodeIPv6Claim(frame)
-	case etherType.isVLANTag() && len(frame) >= EthernetHeaderSize+vlanTagSize:
-		tag := frame[EthernetHeaderSize:]
-		if binary.BigEndian.Uint16(tag)&vlanIDMask == 0 && !EtherType(binary.BigEndian.Uint16(tag[2:])).isVLANTag() {
-			return decodeEncapsulatedClaim(frame)
-		}
 	}
-	return IPClaim{}
-}
-
-// decodeEncapsulatedClaim finds the claim behind a priority tag or an extension header. It has the weakest kind,
-// because DecodeSender does not validate the message.
-func decodeEncapsulatedClaim(frame []byte) IPClaim {
-	sender, _ := DecodeSender(frame)
-	ip := cmp.Or(sender.TargetIP, sender.IP)
-	if !sender.HasLinkMAC || ip == (fabric.IP{}) {
+	// DecodeSender decides whether there is a claim. Only a plain and valid message has a stronger kind than ClaimByReply.
+	sender, isValid := DecodeSender(frame)
+	if sender.isOnVLAN || sender.assertedIP == (fabric.IP{}) && sender.Message != MessageNeighborSolicitation {
 		return IPClaim{}
 	}
-	return IPClaim{Kind: ClaimByReply, IP: ip, MAC: sender.LinkMAC}
+	var claim IPClaim
+	if isValid {
+		claim = decodePlainIPv6Claim(frame, sender.assertedMAC)
+	}
+	if claim.Kind != NoClaim || sender.assertedIP == (fabric.IP{}) {
+		return claim
+	}
+	return IPClaim{Kind: ClaimByReply, IP: sender.assertedIP, MAC: cmp.Or(sender.assertedMAC, GetSource(frame))}
 }
 
-func decodeIPv6Claim(frame []byte) IPClaim {
-	if header := getIPv6Packet(frame); header != nil && isExtensionHeader(header[6]) {
-		return decodeEncapsulatedClaim(frame)
-	}
+func decodePlainIPv6Claim(frame []byte, linkMAC fabric.MAC) IPClaim {
 	if IsRouterAdvertisement(frame) {
-		return IPClaim{Kind: ClaimByUse, IP: GetSourceIPv6(frame), MAC: GetSource(frame), IsRouter: true, HasRouterFlag: true}
+		return IPClaim{Kind: ClaimByUse, IP: GetSourceIPv6(frame), MAC: cmp.Or(linkMAC, GetSource(frame)), IsRouter: true, HasRouterFlag: true}
 	}
 	nd, isND := DecodeND(frame)
 	if !isND {
 		return IPClaim{}
 	}
-	claim := IPClaim{Kind: ClaimByReply, IP: nd.TargetIP, MAC: cmp.Or(nd.LinkMAC, GetSource(frame)), IsRouter: nd.IsRouter, HasRouterFlag: nd.IsAdvertisement}
+	claim := IPClaim{Kind: ClaimByReply, IP: nd.TargetIP, MAC: cmp.Or(linkMAC, GetSource(frame)), IsRouter: nd.IsRouter, HasRouterFlag: nd.IsAdvertisement}
 	switch {
 	case nd.IsAdvertisement && GetDestination(frame).IsMulticast() && nd.IsOverride && !nd.IsSolicited:
 		claim.Kind = ClaimByAnnouncement

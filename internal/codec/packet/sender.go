@@ -1,9 +1,11 @@
 package packet
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/vrf"
 )
 
 // The other decoders accept only the frames that the fabric acts on. DecodeSender must find what any receiver could
@@ -59,11 +61,18 @@ type Sender struct {
 	// LinkMAC is the sender in ARP, or the link-layer address option of neighbor discovery. It is valid with HasLinkMAC.
 	LinkMAC    fabric.MAC
 	HasLinkMAC bool
+	// isOnVLAN means that a tag has a VLAN ID, unlike a priority tag.
+	isOnVLAN bool
+	// assertedIP is the IP whose entry in a receiver's neighbor cache the message may change, or the zero value. An invalid frame may have one.
+	assertedIP fabric.IP
+	// assertedMAC is that entry's new MAC, or zero if the message has none or several.
+	assertedMAC fabric.MAC
 }
 
 // DecodeSender parses frame, which has at least EthernetHeaderSize bytes. isValid is false if receivers could disagree
 // about the result: a header is truncated or continues in another fragment, or neighbor discovery is fragmented (RFC 6980).
 func DecodeSender(frame []byte) (sender Sender, isValid bool) {
+	const vlanIDMask = 0x0fff
 	etherType, payload := GetEtherType(frame), frame[EthernetHeaderSize:]
 	for {
 		headerSize := vlanTagSize
@@ -83,6 +92,8 @@ func DecodeSender(frame []byte) (sender Sender, isValid bool) {
 			return sender, true
 		case len(payload) < vlanTagSize:
 			return sender, false
+		default:
+			sender.isOnVLAN = sender.isOnVLAN || binary.BigEndian.Uint16(payload)&vlanIDMask != 0
 		}
 		etherType, payload = EtherType(binary.BigEndian.Uint16(payload[headerSize-2:])), payload[headerSize:]
 	}
@@ -101,6 +112,7 @@ func (sender *Sender) decodeARP(body []byte) (isValid bool) {
 	}
 	sender.Message, sender.LinkMAC, sender.HasLinkMAC = MessageARP, fabric.DecodeMAC(body[8:]), true
 	sender.setIPv4(body[14:])
+	sender.assertedIP, sender.assertedMAC = sender.IP, sender.LinkMAC
 	return true
 }
 
@@ -144,15 +156,24 @@ func (sender *Sender) classifyUDP(header []byte, clientPort, serverPort uint16) 
 }
 
 func (sender *Sender) decodeIPv6(ip []byte) (isValid bool) {
-	const headerUnit = 8
 	if len(ip) < ipv6HeaderSize || ip[0]>>4 != 6 {
 		return false
 	}
 	size := ipv6HeaderSize + int(binary.BigEndian.Uint16(ip[4:]))
-	if sender.Message, sender.IP = MessageData, fabric.IP(ip[8:]); size > len(ip) || sender.IP.Addr().Is4() {
+	if sender.Message, sender.IP = MessageData, fabric.IP(ip[8:]); size > len(ip) {
 		return false
 	}
-	protocol, payload, isFragment := ip[6], ip[ipv6HeaderSize:size], false
+	if size == ipv6HeaderSize && ip[6] == protocolHopByHop {
+		// Linux takes this for a jumbogram, and reads to the end of the frame.
+		sender.decodeIPv6Payload(ip[6], ip[ipv6HeaderSize:])
+		return false
+	}
+	return sender.decodeIPv6Payload(ip[6], ip[ipv6HeaderSize:size]) && !sender.IP.Addr().Is4()
+}
+
+func (sender *Sender) decodeIPv6Payload(protocol uint8, payload []byte) (isValid bool) {
+	const headerUnit = 8
+	isFragment := false
 	for isExtensionHeader(protocol) {
 		if len(payload) < headerUnit {
 			return false
@@ -204,22 +225,38 @@ func (sender *Sender) decodeICMPv6(body []byte, isFragment bool) (isValid bool) 
 	case routerAdvertisement:
 		sender.Message, size = MessageRouterAdvertisement, routerAdvertisementSize
 	case ndRedirect:
-		// Its link-layer address is that of the better router, so it is no claim of the sender.
 		sender.Message = MessageRouterAdvertisement
-		return !isFragment && len(body) >= ndRedirectSize
+		return len(body) >= ndRedirectSize && sender.decodeRedirect(body) && !isFragment
 	case mldReport, mldDone, mldv2Report:
 		sender.Message = MessageGroupMembership
 		return true
 	default:
 		return true
 	}
-	if isFragment || len(body) < size {
+	if len(body) < size {
 		return false
 	}
 	if sender.Message == MessageNeighborAdvertisement {
 		sender.TargetIP = fabric.IP(body[8:])
 	}
-	return !sender.TargetIP.Addr().Is4() && sender.decodeLinkOptions(body[size:])
+	if sender.assertedIP = cmp.Or(sender.TargetIP, sender.IP); !sender.decodeLinkOptions(body[size:]) {
+		return false
+	}
+	sender.assertedMAC = sender.LinkMAC
+	return !isFragment && !sender.TargetIP.Addr().Is4()
+}
+
+// decodeRedirect sets no LinkMAC, because its link-layer address is that of the better next hop. A redirect in the name of the gateway
+// claims the gateway's address.
+func (sender *Sender) decodeRedirect(body []byte) (isValid bool) {
+	if sender.assertedIP = sender.IP; sender.IP.Addr() == vrf.GetLinkLocalGateway() {
+		return true
+	}
+	var target Sender
+	if sender.assertedIP, isValid = fabric.IP(body[8:]), target.decodeLinkOptions(body[ndRedirectSize:]); isValid {
+		sender.assertedMAC = target.LinkMAC
+	}
+	return isValid
 }
 
 // decodeLinkOptions refuses two different link-layer addresses, because receivers may use either.

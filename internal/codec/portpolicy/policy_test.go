@@ -1,11 +1,13 @@
 package portpolicy
 
 import (
+	"bytes"
 	"encoding/binary"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
@@ -319,5 +321,38 @@ func FuzzCheck(f *testing.F) {
 		if isMapping && (!permitsIP(&testPolicy, claim.IP, testMACs) || !testMACs.Contains(claim.MAC)) {
 			t.Errorf("the policy permits %x, which claims %v for %v", frame, claim.IP, claim.MAC)
 		}
+	})
+}
+
+// FuzzDecodersTakeLinearTime fills the largest frame with a repeated part. A linear decoder takes microseconds for that, and a quadratic one many milliseconds.
+func FuzzDecodersTakeLinearTime(f *testing.F) {
+	const frameSize, timeLimit, ipv6LengthOffset = 9000, 3 * time.Millisecond, packet.EthernetHeaderSize + 4
+	f.Add([]byte{}, encodeWords(0x8100, 0))
+	for _, test := range listIPv6Cases() {
+		f.Add(test.payload, encodeWords(0x0101, 0, 0, 0))
+		f.Add(test.payload[:min(len(test.payload), 42)], encodeWords(0x3c00, 0, 0, 0))
+	}
+	f.Fuzz(func(t *testing.T, prefix, repeated []byte) {
+		frame := encodeFrame(ownMAC, slices.Concat(prefix, bytes.Repeat(repeated, frameSize/max(1, len(repeated)))))
+		if len(frame) < frameSize/2 || len(frame) > 2*frameSize {
+			return
+		}
+		if packet.GetEtherType(frame) == packet.EtherTypeIPv6 {
+			binary.BigEndian.PutUint16(frame[ipv6LengthOffset:], uint16(len(frame)-packet.EthernetHeaderSize-40))
+		}
+		// One fast attempt shows the bound, whatever else the host runs.
+		for range 100 {
+			startedAt := time.Now()
+			Check(&testPolicy, frame, testMACs)
+			packet.DecodeIPClaim(frame)
+			packet.DecodeVRRP(frame)
+			packet.HashFlow(frame)
+			packet.IsGuestControl(frame)
+			packet.AppendICMPError(nil, frame, packet.ICMPNoRoute, netip.IPv6Loopback())
+			if time.Since(startedAt) < timeLimit {
+				return
+			}
+		}
+		t.Errorf("each attempt to decode %x and copies of %x took over %v", prefix, repeated, timeLimit)
 	})
 }
