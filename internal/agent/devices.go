@@ -56,25 +56,37 @@ func (TAPDevices) RemoveOrphan(location tap.Location, identity tap.Identity) {
 
 // Open is tap.Open.
 func (devices TAPDevices) Open(location tap.Location, expected tap.Identity) (Device, error) {
-	return devices.wrapDevice(tap.Open(location, expected))
+	return devices.openDevice(tap.Open, location, expected)
 }
 
 // Reopen is tap.Reopen.
 func (devices TAPDevices) Reopen(location tap.Location, expected tap.Identity) (Device, error) {
-	return devices.wrapDevice(tap.Reopen(location, expected))
+	return devices.openDevice(tap.Reopen, location, expected)
 }
 
-func (devices TAPDevices) wrapDevice(device *tap.Device, err error) (Device, error) {
+func (devices TAPDevices) openDevice(open func(tap.Location, tap.Identity) (*tap.Device, error), location tap.Location, expected tap.Identity) (Device, error) {
+	device, err := open(location, expected)
 	if err != nil {
 		return nil, err
 	}
-	return tapDevice{device, devices.Driver}, nil
+	opened := tapDevice{Device: device, driver: devices.Driver}
+	if location.IsInterface {
+		// Verify reports an interface that has disappeared meanwhile.
+		description, _ := tap.Inspect(location)
+		opened.maxMTU = description.MTU
+	}
+	return opened, nil
 }
 
 type tapDevice struct {
 	*tap.Device
 	driver *driver.Driver
+	// maxMTU is that of the host's end of the guest's link. It is zero for a TAP device that the guest configures itself.
+	maxMTU int
 }
+
+// GetMaxMTU implements rack.LimitedPort.
+func (device tapDevice) GetMaxMTU() int { return device.maxMTU }
 
 func (device tapDevice) Watch(reader driver.DeviceReader) error {
 	return device.driver.WatchDevice(device.Descriptor, reader)

@@ -16,6 +16,12 @@ type Port interface {
 	WriteFrame(frame []byte) error
 }
 
+// LimitedPort is a Port whose link may drop frames that the underlay would carry.
+type LimitedPort interface {
+	// GetMaxMTU returns zero if there is no such limit.
+	GetMaxMTU() int
+}
+
 // attachedPort is a Port with the state of its guest.
 type attachedPort struct {
 	device Port
@@ -113,6 +119,9 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 func (bridge *bridge) switchPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) (admitted AdmittedFlow) {
 	host := bridge.host
 	if reason := rack.checkPortFrame(port, frame); reason != portpolicy.Permitted {
+		if reason == api.DropSourceIP && host.Router.answerRenewal(now, rack, port, frame) {
+			return admitted
+		}
 		host.counters.countPortDrop(port, reason)
 		port.traffic.recordDrop(frame, reason)
 		return admitted

@@ -2,6 +2,7 @@ package rack
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -33,24 +34,50 @@ type Router struct {
 
 // routingState is the part of a Router that belongs to one rack.
 type routingState struct {
-	// hasNetworks follows a vrf.ReportRequest. In a fabric without networks a rack reports nothing.
+	// hasNetworks follows a vrf.ReportRequest. In a fabric without networks a rack sends no periodic reports.
 	hasNetworks bool
 	subnets     map[fabric.VNI]vrf.SubnetState
 	prefixes    prefixTable
-	// newVNIs holds the tenant segments that have got their first port since the last report.
-	newVNIs               []fabric.VNI
+	// newVNIs holds the tenant segments that have got another state since the last report.
+	newVNIs []fabric.VNI
+	// unaskedVNIs holds those that have got their first port since a switch with a reflector was last asked.
+	unaskedVNIs           map[fabric.VNI]bool
 	reportAt, advertiseAt fabric.Instant
 }
 
 // addPort follows the creation of port.
 func (state *routingState) addPort(ports *portTable, port *attachedPort) {
-	if state.hasNetworks && len(ports.byVNI[port.key.VNI]) == 1 {
-		state.newVNIs = append(state.newVNIs, port.key.VNI)
+	if len(ports.byVNI[port.key.VNI]) > 1 {
+		return
+	}
+	if state.unaskedVNIs == nil {
+		state.unaskedVNIs = map[fabric.VNI]bool{}
+	}
+	state.unaskedVNIs[port.key.VNI] = true
+}
+
+// askForSubnets reports each new tenant segment once, with its first announcement, also if the rack knows of no
+// network. So the rack has the subnet, and serves DHCP, by the time that the VM is durable.
+func (router *Router) askForSubnets(rack *rack) {
+	state := &rack.routing
+	if len(state.unaskedVNIs) == 0 || !rack.hasReflector() {
+		return
+	}
+	var entries []vrf.LinkEntry
+	for _, vni := range slices.Sorted(maps.Keys(state.unaskedVNIs)) {
+		if rack.ports.byVNI[vni] != nil {
+			entries = append(entries, rack.getSubnetState(vni))
+		}
+	}
+	state.unaskedVNIs = nil
+	for index := range rack.links {
+		router.sendEntries(rack, &rack.links[index], entries)
 	}
 }
 
 // advance reports no deadline, because BFD wakes the host often enough.
 func (router *Router) advance(now fabric.Instant, rack *rack) {
+	router.askForSubnets(rack)
 	state := &rack.routing
 	if !state.hasNetworks && len(state.subnets)+len(state.prefixes.slots) == 0 {
 		return
@@ -130,13 +157,24 @@ func (router *Router) applySubnet(rack *rack, received vrf.SubnetState) {
 	if rack.ports.byVNI[received.VNI] == nil || !received.Replaces(&known) || received.IsEqual(&known) {
 		return
 	}
-	if received.Subnet == nil || !received.Subnet.HasDHCP || known.Subnet != nil && !slices.Equal(known.Subnet.Gateways, received.Subnet.Gateways) {
-		router.advertiseRouter(rack, known, 0)
-	}
+	router.advertiseRouter(rack, getWithdrawnPart(known, received.Subnet), 0)
 	rack.setSubnetState(received)
 	rack.routing.newVNIs = append(rack.routing.newVNIs, received.VNI)
 	router.advertiseRouter(rack, received, dhcp.RouterLifetime)
 	router.observeSubnet(rack.id, received.VNI, vrf.EncodeLinkEntries([]vrf.LinkEntry{received})[0])
+}
+
+// getWithdrawnPart returns known with only the prefixes that next, which may be nil, does not advertise.
+func getWithdrawnPart(known vrf.SubnetState, next *vrf.Subnet) vrf.SubnetState {
+	if known.Subnet == nil || next == nil || !next.HasDHCP {
+		return known
+	}
+	withdrawn := *known.Subnet
+	withdrawn.Gateways = slices.DeleteFunc(slices.Clone(withdrawn.Gateways), func(gateway netip.Prefix) bool {
+		return slices.ContainsFunc(next.Gateways, func(kept netip.Prefix) bool { return kept.Masked() == gateway.Masked() })
+	})
+	known.Subnet = &withdrawn
+	return known
 }
 
 func (rack *rack) setSubnetState(state vrf.SubnetState) {
@@ -172,6 +210,9 @@ func (rack *rack) claimsGateway(port *attachedPort, frame []byte) bool {
 
 func (router *Router) makeOffer(rack *rack, port *attachedPort, subnet *vrf.Subnet) *dhcp.Offer {
 	offer := &dhcp.Offer{Subnet: subnet, MAC: port.key.MAC, Declared: port.policy.IPs, MTU: mtu.GetGuestMTU(router.host.underlayMTU)}
+	if limited, isLimited := port.device.(LimitedPort); isLimited && limited.GetMaxMTU() != 0 {
+		offer.MTU = min(offer.MTU, limited.GetMaxMTU())
+	}
 	if _, entry := rack.vms.findHosted(port.key); entry != nil && entry.ip != 0 {
 		offer.Declared = slices.Concat([]fabric.IP{entry.ip.ToIP()}, offer.Declared)
 	}
@@ -209,6 +250,12 @@ func (router *Router) answerRequest(now fabric.Instant, rack *rack, port *attach
 		router.host.bridge.writeToPort(port, reply)
 	}
 	return isServed
+}
+
+// answerRenewal is answerRequest for a frame from an IP that port has not declared. A client renews from its leased
+// address (RFC 2131 section 4.4.5), so only the answer to such a frame tells it that the address was removed.
+func (router *Router) answerRenewal(now fabric.Instant, rack *rack, port *attachedPort, frame []byte) (isServed bool) {
+	return dhcp.IsRequest(frame) && rack.vms.findActive(port.key) != nil && router.answerRequest(now, rack, port, frame)
 }
 
 // advertiseRouter sends a router advertisement to each active port of state, if that has DHCP.
