@@ -1,7 +1,7 @@
 # Wrong answers of the final campaign of 0.4
 
 At 7c623515, from seed 660000000, 6 of 5,800 `dense` seeds had a wrong answer, and 1 of 300 of `on_demand` with routing. None of the other 17,740 seeds had one.
-Three kinds are new. None is fixed. "Before" is d48af563, run on the saved scenario of the seed. Times are seconds of load.
+Three kinds were new, and 0.4 fixed none. The first is [fixed since](deleted-address-overrides-tombstone.md). "Before" is d48af563, run on the saved scenario of the seed. Times are seconds of load.
 
 | seed | kind | before |
 |---|---|---|
