@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -26,6 +27,8 @@ type orphanState struct {
 	unverifiedSince map[fabric.RackID]fabric.Instant
 	checkAt         fabric.Instant
 	unattached      unattachedState
+	// externalRoutes holds the records of former gateways that are still to be withdrawn.
+	externalRoutes []*vrf.Record
 }
 
 func isThirdPartyLink(record fabric.Attachment) bool { return record.Endpoint.IsThirdParty() }
@@ -96,6 +99,7 @@ func (o *orphanState) isOrphaned(rack fabric.RackID) bool {
 func (o *orphanState) withdrawOrphans(now fabric.Instant) {
 	r := o.reflector
 	o.expireUnattachedRacks(now)
+	o.withdrawExternalRoutes()
 	if o.unverifiedSince == nil || now < o.checkAt || !r.recovery.isServing {
 		return
 	}

@@ -2,6 +2,7 @@ package vrf
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/gaissmai/bart"
 
@@ -105,6 +106,25 @@ func (table *Table) FindMatch(id NetworkID, address netip.Addr, maxBits int) (pr
 // HasExternalRoute reports whether vtep has a route in the L3 VNI vni. Only then may it send in that.
 func (table *Table) HasExternalRoute(vni fabric.VNI, vtep fabric.RouterID) bool {
 	return table.externalCounts[externalSource{vni, vtep}] > 0
+}
+
+// ListExternalRoutes returns the live external routes of the gateways for which isSelected is true, in ascending order.
+// It visits no route unless such a gateway has one.
+func (table *Table) ListExternalRoutes(isSelected func(gateway fabric.RouterID) bool) (records []*Record) {
+	for gateway, count := range table.writerCounts {
+		if count == 0 || !isSelected(gateway) {
+			continue
+		}
+		for _, routes := range table.routesByVNI {
+			for key, record := range routes {
+				if key.Kind == KindExternalRoute && key.Owner == uint64(gateway) {
+					records = append(records, record)
+				}
+			}
+		}
+	}
+	slices.SortFunc(records, compareRecords)
+	return records
 }
 
 type externalSource struct {

@@ -28,6 +28,8 @@ type Table struct {
 	// routesByVNI holds the live declarations by the VNI of their VM, and the live external routes by their L3 VNI.
 	routesByVNI    map[fabric.VNI]map[Key]*Record
 	externalCounts map[externalSource]int
+	// writerCounts has the number of live external routes of each gateway that has had one.
+	writerCounts map[fabric.RouterID]int
 	// pageDigests has the SlotDigests of each rack that has had a declaration.
 	pageDigests map[fabric.RackID]*SlotDigests
 	// routed caches FindSubnet, until the next change of a network or a subnet.
@@ -150,7 +152,7 @@ func (table *Table) Merge(record *Record) (isApplied bool) {
 			buckets: make([]map[Key]*Record, BucketCount), digests: make([]uint64, BucketCount), networks: map[NetworkID]*networkEntry{},
 			byName: multimap[string]{}, byL3VNI: multimap[fabric.VNI]{}, subnetsByVNI: multimap[fabric.VNI]{},
 			routesByVNI: map[fabric.VNI]map[Key]*Record{}, pageDigests: map[fabric.RackID]*SlotDigests{}, conflicts: map[fabric.VNI]bool{},
-			externalCounts: map[externalSource]int{},
+			externalCounts: map[externalSource]int{}, writerCounts: map[fabric.RouterID]int{},
 		}
 	}
 	table.replaceRecord(previous, record)
@@ -206,6 +208,7 @@ func (table *Table) updateIndexes(record *Record, isAdded bool) {
 	case *ExternalRoute:
 		table.counts.ExternalRoutes += sign
 		table.externalCounts[externalSource{value.VNI, value.VTEP}] += sign
+		table.writerCounts[fabric.RouterID(record.Owner)] += sign
 		table.updateRoute(value.VNI, record, isAdded)
 	}
 }
