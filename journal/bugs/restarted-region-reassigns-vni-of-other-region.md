@@ -1,0 +1,11 @@
+# A restarted region reassigns a VNI that the other region still routes
+
+Found by a tester (a model). `test/bugs/recovery/restarted_region_reassigns_vni_of_other_region.py` shows it.
+
+- **Promise:** `add-subnet` refuses a reused VNI while an unreachable switch may lack its removal (R5), so two networks exchange no packet (R2).
+- **Trigger:** two regions of three reflectors each are partitioned. The reflectors of one restart together, with their disks. That side then removes subnet 102 from blue and adds it to red, without `--force`.
+- **Got:** the call exits 0; without the restart it exits 1. A new VM of red in the other region delivers 20 of 20 datagrams to a VM of blue. Its switch has reflectors, so it routes for any sender until the heal.
+- **Cause:** `networkService.listSwitches` (`internal/reflector/reassignment.go`) lists the switches of the attachments and of the reflector's own configuration. No disk has the attachments, and with
+  regions no reflector's configuration has another region's switches. `checkReassignment` therefore finds no unreachable switch, and does not consider the unreachable reflectors.
+
+**Not fixed.** A reflector could refuse while a configured reflector is unreachable whose switches it has not learned since its start.
