@@ -94,11 +94,13 @@ func (service *networkService) handleMessage(now fabric.Instant, p *peer, messag
 	return true
 }
 
-// receiveRecords takes any record of a switch as a copy, at the start of its session, and later only the declarations of its racks.
+// receiveRecords takes any record of a switch as a copy at the start of its session, and while the mesh is incomplete.
+// Otherwise it takes only the declarations of its racks.
 func (service *networkService) receiveRecords(p *peer, message *wire.NetworkRecords) {
 	r := service.reflector
+	acceptsAll := p.neighbor != nil || p.networks.IsAnswerAwaited() || !r.feed.isMeshComplete()
 	for _, record := range message.Records {
-		if p.neighbor != nil || p.networks.IsAnswerAwaited() || record.Kind == vrf.KindDeclaration && p.replica.Racks.Contains(fabric.RackID(record.Owner)) {
+		if acceptsAll || record.Kind == vrf.KindDeclaration && p.replica.Racks.Contains(fabric.RackID(record.Owner)) {
 			service.applyRecord(record, p.neighbor == nil)
 		} else {
 			r.counters.RefusedRoutes++

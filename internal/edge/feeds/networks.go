@@ -8,13 +8,32 @@ import (
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
-// receiveNetworkRecords merges records into device.Device.Networks.
+// receiveNetworkRecords merges records into device.Device.Networks, and passes them on across a partition of the mesh.
 func (s *Set) receiveNetworkRecords(now fabric.Instant, f *feed, message *wire.NetworkRecords) {
 	f.networks.NoteRecords(message)
+	var merged []*vrf.Record
 	for _, record := range message.Records {
-		if s.Networks.Merge(record) && record.Kind <= vrf.KindSubnet {
+		if f.networks.NoteEcho(record); !s.Networks.Merge(record) {
+			continue
+		}
+		if merged = append(merged, record); record.Kind <= vrf.KindSubnet {
 			s.tenants.ReviewNetwork(now, vrf.NetworkID(record.Owner))
 		}
+	}
+	for _, other := range s.list {
+		if other == f || other.connection == nil || !other.connection.IsStarted() {
+			continue
+		}
+		if other.networks.ExpectEchoes(merged, f.RouterID); !slices.Contains(other.status.Component, f.RouterID) {
+			s.sendUnechoedRecords(other)
+		}
+	}
+}
+
+// sendUnechoedRecords gives the reflector of f the records that the switch has from those that it does not reach.
+func (s *Set) sendUnechoedRecords(f *feed) {
+	if f.stage != stageOpening {
+		f.networks.SendUnechoed(f.connection, f.status.Component, s.Parameters.ChangeWindow)
 	}
 }
 

@@ -25,6 +25,8 @@ type Peer struct {
 	// hasSentDigests stays set. isAnswerAwaited ends with the peer's answer.
 	hasSentDigests, isAnswerAwaited bool
 	hasReceivedDigests              bool
+	// unechoed is used only by a switch.
+	unechoed map[vrf.Key]sourcedRecord
 }
 
 // bucketSet has a bit for each bucket.
@@ -53,7 +55,7 @@ func (peer *Peer) Open(table *vrf.Table, transport Transport) {
 
 func (peer *Peer) sendDigests(table *vrf.Table, transport Transport) {
 	if !peer.hasSentDigests {
-		peer.hasSentDigests, peer.isAnswerAwaited = true, true
+		peer.hasSentDigests, peer.isAnswerAwaited, peer.unechoed = true, true, nil
 		transport.Send(&wire.NetworkDigests{Digests: table.GetDigests()})
 	}
 }

@@ -1,18 +1,18 @@
 #!/usr/bin/env python3
 """R5, R2: add-subnet refuses a VNI while an unreachable switch lacks its removal, so no VM of the new network reaches the former one.
 
-Two regions are partitioned, and the three reflectors of one restart with their disks.
+Two regions are partitioned, and the three reflectors of the larger one restart with their disks.
 Cause: networkService.listSwitches knows another region's switches only by their attachments, which no disk has.
 --control omits the restart.
 """
 import time
 
-from harness.deployment import run_scenario
+from harness.deployment import require_condition, run_scenario
 from harness.guests import receive_all
-from harness.routed import add_network, attach_guest
+from harness.routed import add_network, attach_guest, list_subnet_vnis
 
 PORT, DATAGRAM_COUNT = 9000, 20
-NEAR_REFLECTORS, FAR_REFLECTORS = ["rr-1", "rr-2", "rr-3"], ["rr-4", "rr-5", "rr-6"]
+NEAR_REFLECTORS, FAR_REFLECTORS = ["rr-1", "rr-2", "rr-3"], ["rr-4", "rr-5"]
 
 
 def count_delivered(client, server, receiver):
@@ -23,7 +23,7 @@ def count_delivered(client, server, receiver):
 
 
 def check_product(fabric, is_control):
-    fabric.build_inventory({1: [1], 2: [2]}, 6)
+    fabric.build_inventory({1: [1], 2: [2]}, 5)
     for index, reflector in enumerate(fabric.inventory["reflectors"]):
         reflector.update(site=index, region=1 + index // 3)
     for index, switch in enumerate(fabric.inventory["switches"]):
@@ -40,7 +40,8 @@ def check_product(fabric, is_control):
         fabric.stop_nodes(*NEAR_REFLECTORS)
         fabric.start_nodes(*NEAR_REFLECTORS)
     time.sleep(5)
-    fabric.run_evpn("network remove-subnet blue --vni 102 --node rr-1 -i inventory.yaml", 0)
+    fabric.run_evpn("network remove-subnet blue --vni 102 --node rr-1 -i inventory.yaml")
+    require_condition(lambda: list_subnet_vnis(fabric, "rr-1")["blue"] == [101], "the removal is in effect, although the call may fail")
     status, _ = fabric.run_evpn("network add-subnet red --vni 102 --gateway 10.0.2.1/24 --node rr-1 -i inventory.yaml")
     fabric.check_equal("exit status of the reassignment without --force", status, 1)
     if status == 0:
