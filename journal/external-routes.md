@@ -17,8 +17,7 @@ The rule: a route lasts as long as some gateway has it.
 
 1. A gateway withdraws a record of an unreachable one only if the border router contradicts it: its own route of that prefix and VTEP is absent or different. Equal routes cause no write at all.
 2. That tombstone has the record's sequence number plus 1, not the fabric time. So it loses to whatever the owner has written meanwhile, as when both sides apply the same UPDATE.
-3. Two gateways can have different routes for a good reason, such as the border router's policy per neighbor. So a switch passes a withdrawal on to its reflectors on the other side of a partition, where the owner writes the record again.
-   In a whole mesh no switch has such a reflector, so this costs nothing.
+3. Two gateways can have different routes for a good reason, such as the border router's policy per neighbor. A switch [carries the withdrawal across the partition](bugs/mesh-partition-loses-prefix-of-migrated-vm.md), where the owner writes the record again.
 4. A reflector withdraws its own records if it is no gateway, and those of a reflector that is neither configured nor reachable.
 
 | rejected | reason |

@@ -9,4 +9,11 @@ Found by a tester (a model). `test/bugs/recovery/mesh_partition_loses_prefix_of_
   `Router.compareDigests` repeats nothing. Unlike a route, a declaration is sent neither to standby feeds nor to a feed that becomes active, and `vrfsync.Peer` compares tables only at the start of a session.
   By the code, rr-2 lacks it until the mesh heals or that switch opens a new session, so without a bound if rr-1 then fails.
 
-**Not fixed.** A switch could compare its networks again with each feed whose component changes.
+**Fix:** every reflector sends every change to each of its switches. So a switch remembers, per session, the records that it has merged from another reflector and that this one has not echoed (`internal/replication/vrfsync/echoes.go`).
+It sends those whose source is not in that reflector's component, at the merge and at each Status. It needs no timer, and sends nothing in a whole mesh, however slow a reflector is.
+
+A new comparison at each change of a component was rejected: it covers only the start of a partition, and costs every switch 4 KB of digests at each failure of any reflector.
+
+**Cost:** a reflector whose mesh is incomplete takes any record from a switch, as it already did at the start of a session. During a partition each switch that reaches both sides sends each change of networks, prefixes and external routes once.
+
+**Tests:** the script, and `TestOnlyUnechoedRecordsOfUnreachableReflectorsAreSent`.

@@ -8,4 +8,5 @@ Found by a tester (a model). `test/bugs/recovery/restarted_region_reassigns_vni_
 - **Cause:** `networkService.listSwitches` (`internal/reflector/reassignment.go`) lists the switches of the attachments and of the reflector's own configuration. No disk has the attachments, and with
   regions no reflector's configuration has another region's switches. `checkReassignment` therefore finds no unreachable switch, and does not consider the unreachable reflectors.
 
-**Not fixed.** A reflector could refuse while a configured reflector is unreachable whose switches it has not learned since its start.
+**Fix:** [a VNI is released only once every node has said that it has the removal](../vni-release.md). The script now has a region of four reflectors, so that this side has a quorum, and lets the removal fail. It still fails in 0.4.
+A first version with three and two reflectors passed in 0.4, because the far switch then has a session with a near reflector.

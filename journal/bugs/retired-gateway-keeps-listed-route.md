@@ -10,6 +10,6 @@
 
 ## Fix
 
-Not fixed.
+A reflector withdraws the records of one that is neither configured nor reachable: see [Who withdraws an external route](../external-routes.md).
 
 Found by a tester (a model). `test/bugs/operator/retired_gateway_keeps_listed_route.py` shows it.

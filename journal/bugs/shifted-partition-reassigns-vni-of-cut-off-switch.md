@@ -9,4 +9,4 @@ Found by a tester (a model). `test/bugs/recovery/shifted_partition_reassigns_vni
 - **Cause:** the mesh resumes before rr-2 detects the loss of leaf-2. `networkService.noteReachability` (`internal/reflector/reassignment.go`) tests only that the mesh is complete at that detection,
   and sets `informedUntil` to 1 s before it. That is later than the date of the removal, which reached rr-2 only at the heal.
 
-**Not fixed.** `informedUntil` should advance only if the mesh has been complete for `NetworkRecordDelay` before the switch was last heard.
+**Fix:** [a VNI is released only once every node has said that it has the removal](../vni-release.md), so reachability is no evidence any more. The script now lets the removal wait for the heal, and fail. It still fails in 0.4.

@@ -9,4 +9,4 @@ Found by a tester (a model). `test/bugs/recovery/surviving_reflector_lacks_subne
 - **Cause:** `vrfsync.Peer` compares tables only at the start of a session, and `networkService.receiveRecords` (`internal/reflector/networks.go`) takes a switch's copies only then.
   Addresses have copy epochs for an absent reflector; the records of networks have none. [A lost prefix](mesh-partition-loses-prefix-of-migrated-vm.md) has the same cause.
 
-**Not fixed.** A new copy epoch could also start a comparison of the networks.
+**Fix:** that of the lost prefix. The quorum now refuses the call, so the script then repeats it at a reflector that decides alone. That version fails in 0.4, and with the quorum but without the fix.

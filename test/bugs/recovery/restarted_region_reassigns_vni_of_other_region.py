@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """R5, R2: add-subnet refuses a VNI while an unreachable switch lacks its removal, so no VM of the new network reaches the former one.
 
-Two regions are partitioned, and the three reflectors of the larger one restart with their disks.
+Two regions are partitioned, and the four reflectors of the larger one restart with their disks.
 Cause: networkService.listSwitches knows another region's switches only by their attachments, which no disk has.
 --control omits the restart.
 """
@@ -12,7 +12,7 @@ from harness.guests import receive_all
 from harness.routed import add_network, attach_guest, list_subnet_vnis
 
 PORT, DATAGRAM_COUNT = 9000, 20
-NEAR_REFLECTORS, FAR_REFLECTORS = ["rr-1", "rr-2", "rr-3"], ["rr-4", "rr-5"]
+NEAR_REFLECTORS, FAR_REFLECTORS = ["rr-1", "rr-2", "rr-3", "rr-4"], ["rr-5", "rr-6", "rr-7"]
 
 
 def count_delivered(client, server, receiver):
@@ -23,11 +23,11 @@ def count_delivered(client, server, receiver):
 
 
 def check_product(fabric, is_control):
-    fabric.build_inventory({1: [1], 2: [2]}, 5)
+    fabric.build_inventory({1: [1], 2: [2]}, 7)
     for index, reflector in enumerate(fabric.inventory["reflectors"]):
-        reflector.update(site=index, region=1 + index // 3)
+        reflector.update(site=index, region=1 + index // 4)
     for index, switch in enumerate(fabric.inventory["switches"]):
-        switch.update(site=3 * index, region=1 + index)
+        switch.update(site=4 * index, region=1 + index)
     fabric.write_inventory()
     fabric.start_fabric()
     add_network(fabric, "blue", 5001, [101, 102])

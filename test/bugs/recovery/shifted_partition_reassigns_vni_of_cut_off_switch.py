@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """R5, R2: add-subnet refuses a VNI while a cut-off switch lacks its removal, so no VM of the new network reaches the former one.
 
-A subnet is removed while rr-2 and leaf-2 are partitioned from the others. The partition then shifts: rr-2 rejoins the mesh, and leaf-2 loses it.
+A subnet is removed while rr-2 and leaf-2 are partitioned from rr-1. The partition then shifts: rr-2 rejoins the mesh, and leaf-2 loses it.
 Cause: networkService.noteReachability takes a switch for informed if the mesh is complete at the detection of its loss, however briefly.
 --control cuts leaf-2 off 1 s before the mesh heals.
 """
@@ -11,6 +11,7 @@ import time
 from harness.deployment import require_condition, run_scenario
 from harness.guests import receive_all
 from harness.routed import add_network, attach_guest, list_subnet_vnis
+from harness.system import wait_until
 
 PORT, DATAGRAM_COUNT = 9000, 20
 
@@ -29,7 +30,7 @@ def check_product(fabric, is_control):
             sender.sendto(b"payload", (server.ip, PORT))
         return len(receive_all(receiver, 0.5))
 
-    fabric.build_inventory({1: [1], 2: [2]}, 3)
+    fabric.build_inventory({1: [1], 2: [2]}, 2)
     fabric.start_fabric()
     add_network(fabric, "blue", 5001, [101, 102])
     add_network(fabric, "red", 5002, [])
@@ -37,19 +38,21 @@ def check_product(fabric, is_control):
     receiver = server.open_udp_socket(PORT)
     require_condition(lambda: count_delivered() == DATAGRAM_COUNT, "the VM reaches blue before the reassignment")
     time.sleep(2)
-    mesh_partition = [(left, right) for left in ("rr-1", "rr-3", "leaf-1") for right in ("rr-2", "leaf-2")]
-    switch_partition = [("leaf-2", name) for name in ("rr-1", "rr-2", "rr-3", "leaf-1")]
+    mesh_partition = [(left, right) for left in ("rr-1", "leaf-1") for right in ("rr-2", "leaf-2")]
+    switch_partition = [("leaf-2", name) for name in ("rr-1", "rr-2", "leaf-1")]
     replace_partition(fabric, *mesh_partition)
     time.sleep(0.4)
-    heal_at = time.monotonic() + 1.1
-    fabric.run_evpn("network remove-subnet blue --vni 102 --node rr-1 -i inventory.yaml")
-    require_condition(lambda: list_subnet_vnis(fabric, "rr-1")["blue"] == [101], "the removal is in effect, although the call may fail")
-    time.sleep(max(0, heal_at - time.monotonic()))
+    # The call may wait for the heal, and then fail for leaf-2.
+    removal = fabric.start_evpn("network remove-subnet blue --vni 102 --node rr-1 -i inventory.yaml")
+    wait_until(lambda: removal.poll() is not None, 0.7)
+    time.sleep(1.1)
     if is_control:
         replace_partition(fabric, *mesh_partition, *switch_partition)
         time.sleep(1)
     replace_partition(fabric, *switch_partition)
     time.sleep(5)
+    removal.communicate(timeout=30)
+    require_condition(lambda: list_subnet_vnis(fabric, "rr-2")["blue"] == [101], "the removal is in effect")
     status, _ = fabric.run_evpn("network add-subnet red --vni 102 --gateway 10.0.2.1/24 --node rr-2 -i inventory.yaml")
     fabric.check_equal("exit status of the reassignment without --force", status, 1)
     if status == 0:
