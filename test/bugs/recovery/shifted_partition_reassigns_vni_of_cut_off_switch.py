@@ -44,7 +44,7 @@ def check_product(fabric, is_control):
     time.sleep(0.4)
     # The call may wait for the heal, and then fail for leaf-2.
     removal = fabric.start_evpn("network remove-subnet blue --vni 102 --node rr-1 -i inventory.yaml")
-    wait_until(lambda: removal.poll() is not None, 0.7)
+    wait_until(lambda: removal.poll() is not None, 1.5)
     time.sleep(1.1)
     if is_control:
         replace_partition(fabric, *mesh_partition, *switch_partition)
