@@ -13,7 +13,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A restarted switch takes an older location | | exemption 1 of the checker |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
-| [Collection precedes the tombstones of cut-off switches](bugs/final-campaign.md#collection-precedes-the-tombstones-of-cut-off-switches) | `collection-precedes-tombstones-of-cut-off-switches` | |
 | The addresses of an expired rack return | | a [design limit](timeouts.md#the-view): no disk holds attachments |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
