@@ -3,7 +3,6 @@ package reflector
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -86,42 +85,4 @@ func (c *Checkpoint) checkQuorum() error {
 		return nil
 	}
 	return fmt.Errorf("the store may lack networks: %s", vote.describeObstacle())
-}
-
-// checkUnreachedRacks returns an error if an address may be only on nodes that are out of reach. A durable address
-// is on a reflector, and on the switches of its rack. So both must be missing.
-func (r *Reflector) checkUnreachedRacks(since fabric.Instant, racks []fabric.RackID) error {
-	cause := "the reflectors have lost their tables"
-	if unreached := r.server.Tracker.ListUnreached(since); len(unreached) > 0 {
-		cause = fmt.Sprintf("reflector %v is out of reach", unreached[0])
-	} else if r.server.IsContinuous() {
-		return nil
-	}
-	// Attachments are not stored, so only a peer can tell of the racks that are not in this reflector's file.
-	if unreached := r.server.Tracker.ListUnreached(0); len(unreached) > 0 && len(racks) == 0 {
-		return fmt.Errorf("the store may lack addresses: reflector %v has been out of reach since the start, and its racks are unknown without an inventory", unreached[0])
-	}
-	isReached := map[fabric.RackID]bool{}
-	for _, rack := range racks {
-		isReached[rack] = false
-	}
-	recordLink := func(rack fabric.RackID, id fabric.RouterID) {
-		isReached[rack] = isReached[rack] || r.IsSwitchReachable(id)
-	}
-	for _, client := range r.config.Switches {
-		for _, rack := range client.Racks {
-			recordLink(rack, client.RouterID)
-		}
-	}
-	for _, record := range r.attachments.listAttachments() {
-		if !record.IsRemoved && !record.Endpoint.IsThirdParty() {
-			recordLink(record.Rack, record.Switch)
-		}
-	}
-	for _, rack := range slices.Sorted(maps.Keys(isReached)) {
-		if !isReached[rack] {
-			return fmt.Errorf("the store may lack addresses of rack %d: no switch of that rack is heard, and %s", rack, cause)
-		}
-	}
-	return nil
 }

@@ -10,6 +10,17 @@
 
 ## Fix
 
-Not fixed.
+Reflectors with empty disks cannot tell a first start from the loss of every table. So for the first hour of a history, `MaxSwitchAbsence`, a backup
+needs evidence for each rack: a working link on a heard switch, or an address in the table after the mesh has heard every switch.
+The start of the history is the end of its first gap, which is stored and inherited.
+
+| option | why not |
+|---|---|
+| always require a working link of each rack | one dead rack would prevent every backup |
+| `isHistoryNew` | only the reflector that proves the first `verifiedAt` has it, and a restart loses it |
+| only require that every switch was heard | restarted switches know nothing of a rack that is cut off |
+
+Cost: in a fabric's first hour, an empty rack without a link needs `--force`. After the hour, the addresses of a rack that is still away count as lost, as in the recovery itself.
+Test: `TestBackupOfRecentHistoryNeedsEachRack`.
 
 Found by a tester (a model). `test/bugs/operator/backup_after_lost_disks_replaces_complete_file.py` shows it.

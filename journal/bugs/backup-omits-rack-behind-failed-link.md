@@ -10,6 +10,11 @@
 
 ## Fix
 
-Not fixed.
+A rack now counts as reached only through a heard switch whose link to it is not down. It also counts once all its switches are heard and
+call it expired, because its addresses have timed out then; otherwise one dead rack and one dead reflector would prevent backups for ever.
+
+Rejected: accepting a rack whose switches are all heard, whatever their links. One of them may have restarted since it passed an address to the missing reflectors.
+
+Cost: with a reflector out of reach, a dead rack prevents a backup for `address_timeout`, or until `--force`. Test: `TestBackupWithoutReflectorNeedsWorkingLinkOfEachRack`.
 
 Found by a tester (a model). `test/bugs/operator/backup_omits_rack_behind_failed_link.py` shows it.

@@ -239,3 +239,12 @@ func (b *unverifiedBinding) withdraw(now fabric.Instant, s *Server) {
 func (b *unverifiedBinding) withdrawFromImport(now fabric.Instant, c *Client, imported *Import) {
 	c.host.MergeBinding(now, imported, b.newTombstone(c.getWithdrawalTime(imported)), true)
 }
+
+// IsHistoryRecent reports whether the reflectors have begun with empty tables less than MaxSwitchAbsence ago. They cannot
+// tell a fabric's first start from the loss of every table. The result follows from the gaps, so it outlasts a restart.
+func (s *Server) IsHistoryRecent(now fabric.Instant) bool {
+	return s.retention.gaps.Contains(fabric.Span{Start: 1, End: s.host.ReadClock(now).Add(-MaxSwitchAbsence)})
+}
+
+// HasMeshHeardSwitches reports whether each reflector has had the records of each of its switches since its start.
+func (s *Server) HasMeshHeardSwitches() bool { return s.retention.hasMeshHeardSwitches() }
