@@ -23,6 +23,8 @@ import (
 
 const transitionHeader = "# An unfinished 'evpn config apply' wrote this file, with both the old and the new peers. Run it again.\n"
 
+const manualInstallAdvice = "to change its name or directories, stop the node, move its data, and install its rendered file and unit"
+
 // reloader changes the configuration of a running node. Files are read off the event loop, and apply runs on it.
 type reloader[Settings config.Reloadable[Settings]] struct {
 	process *process
@@ -150,11 +152,7 @@ func (service *reloader[Settings]) installContent(_ context.Context, request api
 	if err != nil {
 		return result, errors.New(strings.ReplaceAll(err.Error(), pending.Name(), "the new "+path))
 	}
-	// The node would fail at its next start. A fault of its current files must not block another change.
-	if err := CheckFiles(next); err != nil && CheckFiles(service.running) == nil {
-		return result, err
-	}
-	if err := service.checkSuccessor(service.running, next); err != nil {
+	if err := service.checkUnattendedStart(next); err != nil {
 		return result, err
 	}
 	sealing, err := service.process.sealing.planChange(service.mergeReloadable(next))
@@ -204,6 +202,35 @@ func (service *reloader[Settings]) installContent(_ context.Context, request api
 		err = service.process.driver.Do(func(fabric.Instant) { service.observeInstall(next) })
 	}
 	return result, err
+}
+
+// checkUnattendedStart returns why next must not be saved. A crash or a power failure starts the node with it at
+// any time, and every other node too. A fault that the running settings have as well must not block another change.
+func (service *reloader[Settings]) checkUnattendedStart(next Settings) error {
+	if err := CheckFiles(next); err != nil && CheckFiles(service.running) == nil {
+		return err
+	}
+	if err := service.checkSuccessor(service.running, next); err != nil {
+		return err
+	}
+	running := listResources(service.running)
+	if err := running.checkAvailable(listResources(next)); err != nil && running.checkAvailable(running) == nil {
+		return fmt.Errorf("the node could not start with the new file: %w; %s", err, manualInstallAdvice)
+	}
+	current, _ := any(service.running).(config.Reflector)
+	if reflector, isReflector := any(next).(config.Reflector); isReflector && !isSameDirectory(current.DataDir, reflector.DataDir) {
+		return fmt.Errorf("the next start would not find the store, which is in %s and not in data_dir %s; %s", current.DataDir, reflector.DataDir, manualInstallAdvice)
+	}
+	return nil
+}
+
+func isSameDirectory(leftPath, rightPath string) bool {
+	if leftPath == rightPath {
+		return true
+	}
+	left, leftErr := os.Stat(leftPath)
+	right, rightErr := os.Stat(rightPath)
+	return leftErr == nil && rightErr == nil && os.SameFile(left, right)
 }
 
 // rewriteFile replaces the content of pending by settings, and checks that the node can start with it.

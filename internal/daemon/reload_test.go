@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/sys/driver"
 )
@@ -47,6 +49,33 @@ func TestCheckFilesRefusesInvalidDrainFile(t *testing.T) {
 		}
 		if err := CheckFiles(settings); isValid != (err == nil) {
 			t.Errorf("with the drain file %s: %v", content, err)
+		}
+	}
+}
+
+func TestFileForNextStartNeedsItsResourcesAndStore(t *testing.T) {
+	directory := t.TempDir()
+	running := config.Reflector{DataDir: filepath.Join(directory, "data")}
+	running.Listen = fabric.Endpoint{IP: 127<<24 | 1, Port: 4789}
+	filePath, linkPath := filepath.Join(directory, "file"), filepath.Join(directory, "link")
+	if err := errors.Join(os.Mkdir(running.DataDir, 0o700), os.Symlink(running.DataDir, linkPath), os.WriteFile(filePath, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	service := reloader[config.Reflector]{running: running, checkSuccessor: func(_, _ config.Reflector) error { return nil }}
+	for name, testCase := range map[string]struct {
+		edit    func(*config.Reflector)
+		isValid bool
+	}{
+		"a link to data_dir":         {func(next *config.Reflector) { next.DataDir = linkPath }, true},
+		"another data_dir":           {func(next *config.Reflector) { next.DataDir += "-new" }, false},
+		"another admin":              {func(next *config.Reflector) { next.Admin = filepath.Join(directory, "run", "admin.sock") }, true},
+		"an admin below a file":      {func(next *config.Reflector) { next.Admin = filepath.Join(filePath, "admin.sock") }, false},
+		"an address of no interface": {func(next *config.Reflector) { next.Listen.IP = 192<<24 | 2<<8 | 77 }, false},
+	} {
+		next := running
+		testCase.edit(&next)
+		if err := service.checkUnattendedStart(next); testCase.isValid != (err == nil) {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

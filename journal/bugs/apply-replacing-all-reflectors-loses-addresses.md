@@ -10,6 +10,11 @@
 
 ## Fix
 
-Not fixed.
+`checkRemovedReflectors` refuses an edit that takes a switch from a connected reflector, unless a reflector of the inventory has a session with a removed one, or
+already has that switch's links. The second condition admits a switch that earlier runs have skipped. Dead reflectors can still all be replaced at once.
+
+Rejected: letting the rollout add the new reflectors to the old ones. It renders files only from the inventory, which no longer has their settings.
+
+Open: until the first apply, commands that read the edited inventory still take the new, empty reflectors for the fabric. Test: `TestRolloutKeepsTableOfRemovedReflector`.
 
 Found by a tester (a model). `test/bugs/operator/apply_replacing_all_reflectors_loses_addresses.py` shows it.

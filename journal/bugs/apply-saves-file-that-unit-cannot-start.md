@@ -10,6 +10,10 @@
 
 ## Fix
 
-Not fixed.
+A saved file is a restart at an unknown time, so `reloader.checkUnattendedStart` now makes the checks of `evpn restart` before it saves: the node binds each new endpoint,
+and tests each new directory, inside its own unit. That covers `runtime_directory`, `state_directory` and `vxlan` too. The comparison makes the same check, so no node changes.
+A fault that the running settings have as well blocks nothing.
+
+Cost: under systemd a node is renamed by installing its new file and unit, which it needed anyway. Test: `TestFileForNextStartNeedsItsResourcesAndStore`.
 
 Found by a tester (a model). `test/bugs/operator/apply_saves_file_that_unit_cannot_start.py` shows it.

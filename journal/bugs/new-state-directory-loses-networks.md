@@ -10,6 +10,12 @@
 
 ## Fix
 
-Not fixed.
+A reflector refuses to save a file whose `data_dir` is another directory. The operator stops one reflector at a time, moves its store, and installs its file.
+`evpn restart` still accepts a file that was edited by hand: that is the remedy for a failed disk, and the one reflector catches up from the others.
+
+Rejected: moving the store at the next start, as a rack process does. A unit cannot write to the former directory, a copy of gigabytes would delay every reflector at once
+after a power failure, and the file that names the former directory would be one more to lose.
+
+Cost: `config apply` no longer renames a reflector. Test: `TestFileForNextStartNeedsItsResourcesAndStore`.
 
 Found by a tester (a model). `test/bugs/operator/new_state_directory_loses_networks.py` shows it.

@@ -29,6 +29,9 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := rollout.checkRemovedReflectors(ctx); err != nil {
+		return err
+	}
 	var targets []*Node
 	differences := map[*Node]*Difference{}
 	for _, difference := range rollout.Differences {
