@@ -14,8 +14,8 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// maxAliasedValues bounds the number of values that a document may expand from aliases.
-const maxAliasedValues = 1 << 18
+// A document may expand minAliasedValues from aliases, and as many as a file of its size could list without them.
+const minAliasedValues, minBytesPerValue = 1 << 18, 2
 
 // Error is an invalid value or key in a YAML file.
 type Error struct {
@@ -102,7 +102,7 @@ func decodeDocument(file string, data []byte, target any) (*Document, error) {
 			return nil, &Error{File: file, Line: root.Line, Err: errors.New("unexpected second YAML document")}
 		}
 		isDecoded = true
-		walker := decoder{document: document}
+		walker := decoder{document: document, maxAliasedValues: minAliasedValues + len(data)/minBytesPerValue}
 		if err := walker.decodeValue(root.Content[0], "", root.Content[0].Line, reflect.ValueOf(target).Elem()); err != nil {
 			return nil, err
 		}
@@ -144,6 +144,7 @@ type decoder struct {
 	document          *Document
 	aliasDepth        int
 	aliasedValueCount int
+	maxAliasedValues  int
 }
 
 func isNull(node *yaml.Node) bool { return node.Kind == yaml.ScalarNode && node.ShortTag() == "!!null" }
@@ -163,8 +164,8 @@ func (walker *decoder) countValue(path string) error {
 	if walker.aliasDepth > 0 {
 		walker.aliasedValueCount++
 	}
-	if walker.aliasedValueCount > maxAliasedValues {
-		return walker.document.Errorf(path, "aliases expand to more than %d values", maxAliasedValues)
+	if walker.aliasedValueCount > walker.maxAliasedValues {
+		return walker.document.Errorf(path, "aliases expand to more than %d values", walker.maxAliasedValues)
 	}
 	return nil
 }

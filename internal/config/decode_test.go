@@ -113,3 +113,15 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestBoundOnAliasesGrowsWithTheFile(t *testing.T) {
+	for elementCount, isValid := range map[int]bool{4: true, 40: false} {
+		var target struct {
+			Lists [][]int `yaml:"lists"`
+		}
+		text := "lists:\n  - &shared [" + strings.Repeat("1, ", elementCount) + "]\n" + strings.Repeat("  - *shared\n", minAliasedValues/4)
+		if _, err := Decode("f.yaml", []byte(text), &target); isValid != (err == nil) {
+			t.Errorf("with %d elements per alias: %v", elementCount, err)
+		}
+	}
+}

@@ -10,6 +10,7 @@
 
 ## Fix
 
-Not fixed.
+A switch's `link_down` is omitted if the rack's process is down. A switch whose racks all have dead processes was even listed as down, and is now up.
+Test: `TestStoppedRackProcessIsDownAndItsSwitchIsUp`.
 
 Found by a tester (a model). `test/bugs/operator/dead_rack_process_degrades_its_switches.py` shows it.

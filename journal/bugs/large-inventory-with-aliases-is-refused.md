@@ -10,6 +10,7 @@
 
 ## Fix
 
-Not fixed.
+The bound is now 262,144 plus one value per two bytes of the file, which is what a file of that size can list without aliases. So the cost stays linear in the input.
+Test: `TestBoundOnAliasesGrowsWithTheFile`.
 
 Found by a tester (a model). `test/bugs/operator/large_inventory_with_aliases_is_refused.py` shows it.

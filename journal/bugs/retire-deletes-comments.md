@@ -10,6 +10,7 @@
 
 ## Fix
 
-Not fixed.
+Every comment with a line of its own in, above or below a deleted entry now passes to the next entry, or below the list. That also holds when the list loses its key.
+Only a comment at the end of a deleted line goes with it. `TestRemoveKeepsEveryCommentLine` inserts a comment above each line in turn, for five removals.
 
 Found by a tester (a model). `test/bugs/operator/retire_deletes_comments.py` shows it.

@@ -10,6 +10,7 @@
 
 ## Fix
 
-Not fixed.
+A unit has `ProtectHome=read-only` if the binary, a directory or a key file is below `/home`, `/root` or `/run/user`. `ReadWritePaths` overrides that.
+Other units are unchanged. A symbolic link into a home directory stays hidden: `deploy render` does not run on the node's machine. Test: `TestUnitHidesHomeDirectoriesUnlessItNeedsOne`.
 
 Found by a tester (a model). `test/bugs/operator/unit_hides_state_directory_in_home.py` shows it.

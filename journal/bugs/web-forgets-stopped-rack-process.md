@@ -10,6 +10,8 @@
 
 ## Fix
 
-Not fixed.
+Without an inventory, each observation asks the rack processes for their links. An unlisted one stays while a switch reports a link to one of its racks as down, and no listed process has that rack.
+
+Cost: one more request per rack process and observation. Test: `TestStoppedRackProcessIsDownAndItsSwitchIsUp`.
 
 Found by a tester (a model). `test/bugs/operator/web_forgets_stopped_rack_process.py` shows it.

@@ -10,6 +10,9 @@
 
 ## Fix
 
-Not fixed.
+The 600 ms now apply to each round trip of a request: the TCP connection, the TLS handshake, and the response. Once a response has begun, only the 3 s apply.
+So a node may be about 550 ms away, and a paused or dead one costs the same 600 ms as before. `drain` and `restart` ask distant switches by the same function.
+
+Rejected: a longer timeout, which every command would pay while one node is paused. Test: `TestEachRoundTripOfRequestGetsTheStragglerTimeout`.
 
 Found by a tester (a model). `test/bugs/operator/web_reports_distant_region_as_down.py` shows it.

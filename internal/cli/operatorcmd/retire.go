@@ -59,6 +59,10 @@ func (options *retireOptions) retireNodes(command *cobra.Command, nodes *operato
 		return err
 	}
 	plan, err := nodes.PlanRetirement(command.Context(), arguments, options.racks)
+	// Without an inventory, an interrupted run may have removed every trace of one argument.
+	if err == nil && (options.isDryRun || nodes.Inventory != nil) {
+		err = plan.RequireKnown(command.Context())
+	}
 	if err != nil {
 		return err
 	}

@@ -221,3 +221,18 @@ func TestLimitsOfEntryPrecedeInventoryAndNodeFile(t *testing.T) {
 		t.Errorf("got error %v for a limit of zero", err)
 	}
 }
+
+func TestUnitHidesHomeDirectoriesUnlessItNeedsOne(t *testing.T) {
+	for setting, expected := range map[string]string{
+		"state_directory: /homes/evpn": "yes", "state_directory: /home/evpn": "read-only", "binary: /root/go/bin/evpn": "read-only",
+		"runtime_directory: /run/user/990": "read-only", "config_directory: /home": "read-only",
+	} {
+		source, err := parseInventory("inventory.yaml", []byte(testInventory+setting))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if unit := string(source.renderUnit(source.ListMembers()[0])); !strings.Contains(unit, "ProtectHome="+expected+"\n") {
+			t.Errorf("with %s, expected ProtectHome=%s in\n%s", setting, expected, unit)
+		}
+	}
+}

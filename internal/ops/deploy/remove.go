@@ -164,22 +164,44 @@ type treeEditor struct{ hasChanged bool }
 func (editor *treeEditor) deleteElements(mapping *yaml.Node, key string, shouldDelete func(*yaml.Node) bool) []*yaml.Node {
 	list := findValue(mapping, key)
 	var kept []*yaml.Node
-	// The comment above an entry often heads those below it too.
+	// The comment above an entry often heads those below it too, and one below it may be a disabled entry.
 	comment := ""
 	for _, element := range list.Content {
 		if shouldDelete(element) {
-			editor.hasChanged, comment = true, strings.TrimSpace(comment+"\n"+element.HeadComment)
+			editor.hasChanged, comment = true, joinComments(comment, takeComments(element))
 		} else {
-			element.HeadComment, comment = strings.TrimSpace(comment+"\n"+element.HeadComment), ""
+			element.HeadComment, comment = joinComments(comment, element.HeadComment), ""
 			kept = append(kept, element)
 		}
 	}
-	if list.Content = kept; len(kept) == 0 {
-		if index := findKey(mapping, key); index >= 0 && findKey(mapping, mergeKey) < 0 {
-			resolveAlias(mapping).Content = slices.Delete(resolveAlias(mapping).Content, index, index+2)
-		}
+	list.Content = kept
+	index, entries := findKey(mapping, key), resolveAlias(mapping)
+	if len(kept) == 0 && index >= 0 && findKey(mapping, mergeKey) < 0 {
+		comment = joinComments(takeComments(entries.Content[index]), comment, takeComments(entries.Content[index+1]))
+		entries.Content = slices.Delete(entries.Content, index, index+2)
+		index -= 2
+	}
+	if comment != "" && len(entries.Content) > 0 {
+		// The encoder writes the comment of a key below its value.
+		owner := entries.Content[max(index, 0)]
+		owner.FootComment = joinComments(comment, owner.FootComment)
 	}
 	return kept
+}
+
+// takeComments removes the comments in value that have a line of their own, and returns them in order.
+func takeComments(value *yaml.Node) string {
+	comments := []string{value.HeadComment}
+	for _, child := range value.Content {
+		comments = append(comments, takeComments(child))
+	}
+	comments = append(comments, value.FootComment)
+	value.HeadComment, value.FootComment = "", ""
+	return joinComments(comments...)
+}
+
+func joinComments(comments ...string) string {
+	return strings.Join(slices.DeleteFunc(comments, func(comment string) bool { return comment == "" }), "\n")
 }
 
 func resolveAlias(value *yaml.Node) *yaml.Node {

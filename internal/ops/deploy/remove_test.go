@@ -92,3 +92,32 @@ func TestRemoveKeepsCommentAboveDeletedEntry(t *testing.T) {
 		t.Errorf("a comment is lost in\n%s", source.text)
 	}
 }
+
+// A comment is inserted above each line in turn, with the indentation of that line and of the previous one.
+func TestRemoveKeepsEveryCommentLine(t *testing.T) {
+	const comment = "# - {name: spare}"
+	blockStyle := strings.Replace(testInventory, `{name: leaf-1, router_id: 10.0.0.1, listen: "192.0.2.11:4789", site: 1}`,
+		"name: leaf-1\n    router_id: 10.0.0.1\n    listen: 192.0.2.11:4789", 1)
+	lines := strings.SplitAfter(blockStyle, "\n")
+	for _, removal := range []Removal{
+		{Names: []string{"rr-3"}}, {Names: []string{"leaf-1"}}, {Racks: []fabric.RackID{2}}, {Racks: []fabric.RackID{1, 2}},
+		{Names: []string{"leaf-2"}, Racks: []fabric.RackID{2}},
+	} {
+		for index := 1; index < len(lines); index++ {
+			for _, model := range lines[index-1 : index+1] {
+				indentation := model[:len(model)-len(strings.TrimLeft(model, " "))]
+				text := strings.Join(lines[:index], "") + indentation + comment + "\n" + strings.Join(lines[index:], "")
+				source, err := parseInventory("inventory.yaml", []byte(text))
+				if err == nil {
+					source, err = source.Remove(removal)
+				}
+				if err != nil {
+					t.Fatalf("without %+v: %v, for\n%s", removal, err, text)
+				}
+				if count := strings.Count(string(source.text), comment); count != 1 {
+					t.Errorf("without %+v, the comment above line %d occurs %d times in\n%s", removal, index+1, count, source.text)
+				}
+			}
+		}
+	}
+}

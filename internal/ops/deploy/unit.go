@@ -14,8 +14,8 @@ const (
 	defaultStateDirectory   = "/var/lib/evpn"
 )
 
-// unitFormat takes the role, name, user, binary, configuration file, admin socket, directory settings and
-// capabilities. A failed readiness check must not stop the node, which may only be waiting for its peers.
+// unitFormat takes the role, name, user, binary, configuration file, admin socket, directory settings,
+// capabilities and ProtectHome. A failed readiness check must not stop the node, which may only be waiting for its peers.
 const unitFormat = generatedHeader + `[Unit]
 Description=EVPN %[1]s %[2]s
 Wants=network-online.target
@@ -36,7 +36,7 @@ AmbientCapabilities=%[8]s
 CapabilityBoundingSet=%[8]s
 NoNewPrivileges=yes
 ProtectSystem=strict
-ProtectHome=yes
+ProtectHome=%[9]s
 
 [Install]
 WantedBy=multi-user.target
@@ -49,7 +49,26 @@ func (source *Inventory) renderUnit(member Member) []byte {
 		capabilities += " CAP_NET_ADMIN CAP_SYS_ADMIN"
 	}
 	return fmt.Appendf(nil, unitFormat, member.Role, member.Name, source.User, source.Binary, filepath.Join(source.ConfigDirectory, member.Name+".yaml"),
-		source.getAdminPath(member), strings.Join(source.listDirectorySettings(member), "\n"), capabilities)
+		source.getAdminPath(member), strings.Join(source.listDirectorySettings(member), "\n"), capabilities, source.selectHomeProtection())
+}
+
+// selectHomeProtection returns the value of ProtectHome. With "yes", no other setting gives access to a path that it hides.
+func (source *Inventory) selectHomeProtection() string {
+	paths := []string{source.Binary, source.ConfigDirectory, source.TLSDirectory, source.RuntimeDirectory, source.StateDirectory}
+	for _, key := range source.MD5Keys {
+		paths = append(paths, key.KeyFile)
+	}
+	for _, path := range paths {
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(source.ConfigDirectory, path)
+		}
+		for _, hidden := range []string{"/home/", "/root/", "/run/user/"} {
+			if strings.HasPrefix(filepath.Clean(path)+"/", hidden) {
+				return "read-only"
+			}
+		}
+	}
+	return "yes"
 }
 
 // listDirectorySettings returns the exceptions to ProtectSystem. A node replaces its own configuration file

@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"bilvane.example/evpn/api"
@@ -82,5 +85,48 @@ func TestStaticSegmentDoesNotBlockRemovalOfRack(t *testing.T) {
 		f := newInventoryFabric(t)
 		source := f.addMockNode(t, "rr-1", api.RoleReflector, getSettledStatus, func(server *admin.Server) { handleConstant(server, api.ListAddresses, records) })
 		expectRefusal(t, records, (&Rollout{nodes: f}).checkUnlistedRack(t.Context(), source, 2), len(records) > 1)
+	}
+}
+
+// The switch leaves reflector 9 for rr-1.
+func TestRolloutKeepsTableOfRemovedReflector(t *testing.T) {
+	for _, testCase := range []struct {
+		switchState, meshState string
+		hasLink, isRefused     bool
+	}{{"synchronized", "connecting", false, true}, {"synchronized", "synchronized", false, false}, {"synchronized", "connecting", true, false}, {"connecting", "connecting", false, false}} {
+		f := newInventoryFabric(t)
+		addNode := func(name string, role api.Role, state string) *Node {
+			return f.addMockNode(t, name, role, getSettledStatus, func(server *admin.Server) {
+				handleConstant(server, api.GetPeers, []api.PeerInfo{{RouterID: 9, State: state}})
+				handleConstant(server, api.ListBFDSessions, nil)
+			})
+		}
+		addNode("rr-1", api.RoleReflector, testCase.meshState)
+		difference := &Difference{target: addNode("leaf-1", api.RoleSwitch, testCase.switchState)}
+		difference.Changes = []api.ConfigChange{{Key: "reflectors[0.0.0.9].address", From: "127.0.0.1:1"}}
+		rollout := &Rollout{nodes: f, survey: &Survey{}, Differences: []*Difference{difference}}
+		if testCase.hasLink {
+			rollout.segments = []api.EthernetSegmentInfo{{Rack: 1, Members: []api.MemberInfo{{Switch: difference.target.RouterID}}}}
+		}
+		expectRefusal(t, testCase, rollout.CheckRemovals(t.Context()), testCase.isRefused)
+	}
+}
+
+func TestRetirementNamesUnknownArgument(t *testing.T) {
+	f := newInventoryFabric(t)
+	source := f.addMockNode(t, "rr-1", api.RoleReflector, getSettledStatus, func(server *admin.Server) {
+		admin.Handle(server, api.ListAddresses, func(_ context.Context, filter api.AddressFilter) ([]fabric.Address, error) {
+			return slices.DeleteFunc([]fabric.Address{{Rack: 2}}, func(record fabric.Address) bool { return record.Rack != filter.Rack }), nil
+		})
+	})
+	for _, testCase := range []struct {
+		switches []fabric.RouterID
+		racks    []fabric.RackID
+		isKnown  bool
+	}{{[]fabric.RouterID{8}, []fabric.RackID{1, 2}, true}, {[]fabric.RouterID{8, 9}, nil, false}, {nil, []fabric.RackID{1, 3}, false}} {
+		plan := &Retirement{Racks: testCase.racks, switches: testCase.switches, nodes: f, survey: &Survey{servingReflectors: []*Node{source}}, links: []api.LinkID{{Rack: 1, Switch: 8}}}
+		if err := plan.RequireKnown(t.Context()); testCase.isKnown && err != nil || !testCase.isKnown && !errors.Is(err, ErrNotFound) {
+			t.Errorf("%+v: error is %v", testCase, err)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -177,7 +178,12 @@ func (f *Fabric) waitForSwitches(ctx context.Context, target *Node, request api.
 	if err := waitUntil(ctx, max(f.Timeout, minConfirmationTimeout), confirmation.checkFollowers); err != nil && !request.IsForced {
 		return err
 	}
-	return sleepFor(ctx, propagationTime)
+	if err := sleepFor(ctx, propagationTime); err != nil || request.IsForced {
+		return err
+	}
+	// A switch finds a failed tunnel only with the traffic that the drain has moved to it.
+	confirmation.dependents = slices.DeleteFunc(f.ListNodes(api.RoleSwitch), func(member *Node) bool { return member == target || !confirmation.hasFollowed[member] })
+	return waitUntil(ctx, f.Timeout, confirmation.checkNextHops)
 }
 
 // selectSourceFor prefers a reflector of the switch target. Another may be on the far side of a partition.
@@ -205,6 +211,8 @@ type drainConfirmation struct {
 	racks       []fabric.RackID
 	isHeard     map[fabric.RouterID]bool
 	hasFollowed map[*Node]bool
+	// dependents has the switches that may still need a drained link.
+	dependents []*Node
 }
 
 func (c *drainConfirmation) isDrainedLink(rack fabric.RackID, id fabric.RouterID) bool {
@@ -283,4 +291,26 @@ func (c *drainConfirmation) checkFollower(ctx context.Context, follower *Node) e
 		}
 	}
 	return nil
+}
+
+// isDrainedLinkPreferred reports whether a drained link is a next hop of segment although another link is up. The tunnel to that has failed.
+func (c *drainConfirmation) isDrainedLinkPreferred(segment api.EthernetSegmentInfo) bool {
+	return slices.ContainsFunc(segment.Members, func(member api.MemberInfo) bool {
+		return member.IsNextHop && c.isDrainedLink(segment.Rack, member.Switch)
+	}) &&
+		slices.ContainsFunc(segment.Members, func(member api.MemberInfo) bool { return member.IsReachable && member.State == fabric.LinkUp.String() })
+}
+
+// checkNextHops returns ErrRefused while one of dependents needs a drained link.
+func (c *drainConfirmation) checkNextHops(ctx context.Context) (refusal error) {
+	answers, _ := AskNodes(ctx, c.nodes, c.dependents, client.ListRacks(c.racks...))
+	var remaining []*Node
+	for index, answer := range answers {
+		if segmentIndex := slices.IndexFunc(answer.Result, c.isDrainedLinkPreferred); segmentIndex >= 0 {
+			remaining = append(remaining, c.dependents[index])
+			refusal = fmt.Errorf("%w: %s has no working tunnel to another switch of rack %d; --force drains %s anyway", ErrRefused, answer.Node, answer.Result[segmentIndex].Rack, c.target.Name)
+		}
+	}
+	c.dependents = remaining
+	return cmp.Or(refusal, ctx.Err())
 }

@@ -73,3 +73,16 @@ func TestReflectorDrainAwaitsNoPausedSwitch(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainIsRefusedWhileLinkRemainsNextHop(t *testing.T) {
+	for _, isNextHop := range []bool{false, true} {
+		f := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}
+		follower := f.addMockNode(t, "leaf-1", api.RoleSwitch, getSettledStatus, func(server *admin.Server) {
+			handleConstant(server, api.GetEthernetSegments, []api.EthernetSegmentInfo{{Rack: 1, Members: []api.MemberInfo{
+				{Switch: 2, State: "standby", IsNextHop: isNextHop}, {Switch: 3, State: "up", IsReachable: true, IsNextHop: !isNextHop},
+			}}})
+		})
+		confirmation := drainConfirmation{nodes: f, target: &Node{RouterID: 2}, racks: []fabric.RackID{1}, dependents: []*Node{follower}}
+		expectRefusal(t, isNextHop, confirmation.checkNextHops(t.Context()), isNextHop)
+	}
+}

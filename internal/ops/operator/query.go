@@ -28,8 +28,8 @@ const (
 type Timeouts struct {
 	// Timeout limits each request.
 	Timeout time.Duration
-	// StragglerTimeout, unless it is zero, ends a request of AskNodes once no node has answered for that
-	// long, if its own node has accepted no connection or most nodes have answered.
+	// StragglerTimeout, unless it is zero, ends a request of AskNodes once it has not advanced and no node has answered
+	// for that long, if its own node has accepted no connection or most nodes have answered.
 	StragglerTimeout time.Duration
 }
 
@@ -123,18 +123,26 @@ func (progress *queryProgress) watchRequest(ctx context.Context) (context.Contex
 	if progress.stragglerTimeout == 0 {
 		return ctx, cancel
 	}
-	var isConnected atomic.Bool
+	// A first request takes three round trips. Each gets the timeout, so that a distant node is no straggler.
+	var isConnected, hasResponse atomic.Bool
+	var advancedAt atomic.Pointer[time.Time]
+	recordStep := func() { advancedAt.Store(new(time.Now())) }
+	recordStep()
 	go func() {
-		for delay := progress.stragglerTimeout; sleepFor(ctx, delay) == nil; delay = slotTime {
-			if progress.isStraggler(isConnected.Load()) {
+		for delay := progress.stragglerTimeout; sleepFor(ctx, delay) == nil && !hasResponse.Load(); delay = slotTime {
+			if time.Since(*advancedAt.Load()) >= progress.stragglerTimeout && progress.isStraggler(isConnected.Load()) {
 				cancel(fmt.Errorf("no answer within %v; --timeout waits longer", progress.stragglerTimeout))
 			}
 		}
 	}()
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		// A connection from an earlier request does not show that the node is still reachable.
-		GotConn:              func(info httptrace.GotConnInfo) { isConnected.Store(!info.Reused) },
-		GotFirstResponseByte: func() { isConnected.Store(true) },
+		ConnectDone: func(string, string, error) { recordStep() },
+		GotConn: func(info httptrace.GotConnInfo) {
+			// A connection from an earlier request does not show that the node is still reachable.
+			isConnected.Store(!info.Reused)
+			recordStep()
+		},
+		GotFirstResponseByte: func() { hasResponse.Store(true) },
 	}), cancel
 }
 

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http/httptrace"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"bilvane.example/evpn/api"
@@ -99,4 +101,24 @@ func TestIsolatedReflectorIsNoSource(t *testing.T) {
 	if source, err := f.SelectSource(t.Context()); source != f.Nodes[1] {
 		t.Errorf("SelectSource = %+v, %v, expected the reflector that hears switches", source, err)
 	}
+}
+
+func TestEachRoundTripOfRequestGetsTheStragglerTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 500 * time.Millisecond
+		progress := queryProgress{targetCount: 1, stragglerTimeout: 600 * time.Millisecond}
+		ctx, cancel := progress.watchRequest(t.Context())
+		defer cancel(nil)
+		trace := httptrace.ContextClientTrace(ctx)
+		time.Sleep(roundTrip)
+		trace.ConnectDone("tcp", "", nil)
+		time.Sleep(roundTrip)
+		trace.GotConn(httptrace.GotConnInfo{})
+		progress.recordAnswer()
+		time.Sleep(roundTrip)
+		trace.GotFirstResponseByte()
+		if time.Sleep(3 * roundTrip); ctx.Err() != nil {
+			t.Errorf("the request has ended: %v", context.Cause(ctx))
+		}
+	})
 }

@@ -30,6 +30,8 @@ type Retirement struct {
 	routers []*Node
 	// links holds those of the retired switches and racks. Reflectors store none, so they may have forgotten them.
 	links []api.LinkID
+	// recordedLinks holds those that a reflector has.
+	recordedLinks []api.LinkID
 }
 
 // PlanRetirement checks that racks and the nodes in names are dead, and changes nothing. A rack process
@@ -68,6 +70,34 @@ func (f *Fabric) PlanRetirement(ctx context.Context, names []string, racks []fab
 		return nil, fmt.Errorf("records to retire %w: the reflectors have no address or unreachable link of them", ErrNotFound)
 	}
 	return plan, nil
+}
+
+// RequireKnown returns ErrNotFound for a switch or rack of the plan that is neither in the inventory nor in a record.
+// Without a serving reflector it cannot tell, and returns nil.
+func (plan *Retirement) RequireKnown(ctx context.Context) error {
+	if len(plan.survey.servingReflectors) == 0 {
+		return nil
+	}
+	for _, id := range plan.switches {
+		if plan.nodes.FindRouter(id) == nil && !slices.ContainsFunc(slices.Concat(plan.links, plan.recordedLinks), func(link api.LinkID) bool { return link.Switch == id }) {
+			return fmt.Errorf("switch %v %w: no node has a link of it", id, ErrNotFound)
+		}
+	}
+	hasLink := map[fabric.RackID]bool{}
+	for _, link := range slices.Concat(plan.links, plan.recordedLinks) {
+		hasLink[link.Rack] = true
+	}
+	for _, rack := range plan.Racks {
+		if hasLink[rack] {
+			continue
+		}
+		query := client.Bind(api.ListAddresses, api.AddressFilter{Rack: rack, Limit: 1})
+		answers, err := AskNodes(ctx, plan.nodes.withTimeout(plan.nodes.Timeout), plan.survey.servingReflectors, query)
+		if !slices.ContainsFunc(answers, func(answer Answer[[]fabric.Address]) bool { return len(answer.Result) > 0 }) {
+			return cmp.Or(err, fmt.Errorf("rack %d %w: no node has a link or an address of it", rack, ErrNotFound))
+		}
+	}
+	return nil
 }
 
 func (plan *Retirement) openRemaining(removal deploy.Removal) (*Fabric, error) {
@@ -221,6 +251,11 @@ func (plan *Retirement) askReflectors(ctx context.Context, isDryRun bool) error 
 			return err
 		}
 		isKnown := listMemberLinks(segments)
+		for link := range isKnown {
+			if plan.isRetiredLink(link) {
+				plan.recordedLinks = append(plan.recordedLinks, link)
+			}
+		}
 		request := api.RetireRequest{Racks: plan.Racks, Switches: plan.switches, IsDryRun: isDryRun}
 		request.Links = slices.DeleteFunc(slices.Clone(plan.links), func(link api.LinkID) bool { return isKnown[link] })
 		counts, err := AskNode(ctx, plan.nodes, target, client.Bind(api.Retire, request))

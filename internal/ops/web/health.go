@@ -46,7 +46,11 @@ type element struct {
 }
 
 // linkCounts counts the links of a rack or a switch.
-type linkCounts struct{ total, up, down int }
+type linkCounts struct {
+	total, up, down int
+	// withDeadProcess is the part of down whose rack process is down. It is zero for a rack.
+	withDeadProcess int
+}
 
 func (counts *linkCounts) addLink(state linkState) {
 	counts.total++
@@ -59,8 +63,9 @@ func (counts *linkCounts) addLink(state linkState) {
 	}
 }
 
+// isEveryLinkDown is false if dead rack processes explain that.
 func (counts *linkCounts) isEveryLinkDown() bool {
-	return counts.total > 0 && counts.down == counts.total
+	return counts.total > counts.withDeadProcess && counts.down == counts.total
 }
 
 const noUsableLinkProblem = "no usable link"
@@ -75,7 +80,9 @@ func (o *observation) describeRacks() (racks []element, bySwitch map[fabric.Rout
 		for _, attachment := range segment.Members {
 			state, switchCounts := o.getLinkState(segment.Rack, attachment), bySwitch[attachment.Switch]
 			counts.addLink(state)
-			switchCounts.addLink(state)
+			if switchCounts.addLink(state); state == linkDown && o.hasDeadProcess[segment.Rack] {
+				switchCounts.withDeadProcess++
+			}
 			bySwitch[attachment.Switch] = switchCounts
 			if owner := o.routers[attachment.Switch]; owner != nil {
 				rack.Site = &owner.Site
@@ -153,7 +160,8 @@ func (o *observation) assessNode(member *observedNode, links linkCounts) (state 
 	// Each fault is reported once: a dead node by its own element, and a rack process's links by its racks.
 	reasons := slices.DeleteFunc(slices.Clone(member.lastingReasons), func(reason api.Reason) bool {
 		isAboutLinks := reason.Kind == api.ReasonRackUnattached || reason.Kind == api.ReasonLinkDown || reason.Kind == api.ReasonLinkStandby
-		return o.isDown(o.routers[reason.Peer]) || member.Role == api.RoleRack && isAboutLinks && o.racks.hasRack(reason.Rack)
+		isPeerDown := o.isDown(o.routers[reason.Peer]) || reason.Kind == api.ReasonLinkDown && o.hasDeadProcess[reason.Rack]
+		return isPeerDown || member.Role == api.RoleRack && isAboutLinks && o.racks.hasRack(reason.Rack)
 	})
 	if len(reasons) > 0 {
 		return stateDegraded, reasons.Summarize(o.getName)

@@ -1,8 +1,12 @@
 package web
 
 import (
+	"context"
+	"slices"
+
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/client"
 	"bilvane.example/evpn/internal/ops/operator"
 )
 
@@ -59,7 +63,7 @@ func (members *Members) listNodes() *operator.Fabric {
 	for _, member := range members.listed.Nodes {
 		current := *member
 		if known := unlisted[member.Name]; known != nil && current.Role == "" {
-			current.Role, current.RouterID, current.Site = known.Role, known.RouterID, known.Site
+			current.Role, current.RouterID, current.Site, current.Racks = known.Role, known.RouterID, known.Site, known.Racks
 		}
 		delete(unlisted, member.Name)
 		nodes.Nodes = append(nodes.Nodes, &current)
@@ -72,10 +76,30 @@ func (members *Members) listNodes() *operator.Fabric {
 	return &nodes
 }
 
+// queryHostedRacks sets Racks of each rack process in nodes that answers, unless an inventory has.
+func queryHostedRacks(ctx context.Context, nodes *operator.Fabric) {
+	if nodes.Inventory != nil {
+		return
+	}
+	hosts := nodes.ListNodes(api.RoleRack, "")
+	answers, _ := operator.AskNodes(ctx, nodes, hosts, (*client.Client).GetLinks)
+	for index, answer := range answers {
+		if answer.Error == "" {
+			var racks []fabric.RackID
+			for _, link := range answer.Result {
+				racks = append(racks, link.Rack)
+			}
+			hosts[index].Racks = slices.Compact(racks)
+		}
+	}
+}
+
 // applyAnswers takes the result of listNodes and each node's status, and returns the nodes to report. A node
 // that stops removes its socket, so an unlisted one stays for as long as another misses it.
 func (members *Members) applyAnswers(nodes *operator.Fabric, answers []operator.Answer[api.Status]) (observed []observedNode) {
 	isMissed, isListed := map[fabric.RouterID]bool{}, map[fabric.RouterID]bool{}
+	// isRackMissed has the racks that a switch misses, and isHosted those of the listed rack processes.
+	isRackMissed, isHosted := map[fabric.RackID]bool{}, map[fabric.RackID]bool{}
 	listedCount := len(members.listed.Nodes)
 	for index, answer := range answers {
 		member, status := nodes.Nodes[index], &answer.Result
@@ -84,14 +108,21 @@ func (members *Members) applyAnswers(nodes *operator.Fabric, answers []operator.
 		}
 		for _, reason := range status.Reasons {
 			isMissed[reason.Peer] = reason.Peer != 0
+			if status.Role == api.RoleSwitch && reason.Kind == api.ReasonLinkDown {
+				isRackMissed[reason.Rack] = true
+			}
 		}
 		if index < listedCount {
 			isListed[member.RouterID], members.listed.Nodes[index] = true, member
+			for _, rack := range member.Racks {
+				isHosted[rack] = isHosted[rack] || member.Role == api.RoleRack
+			}
 		}
 	}
 	members.known = nil
 	for index, member := range nodes.Nodes {
-		if index < listedCount || isMissed[member.RouterID] && !isListed[member.RouterID] {
+		hasMissedRack := member.Role == api.RoleRack && slices.ContainsFunc(member.Racks, func(rack fabric.RackID) bool { return isRackMissed[rack] && !isHosted[rack] })
+		if index < listedCount || isMissed[member.RouterID] && !isListed[member.RouterID] || hasMissedRack {
 			members.known = append(members.known, member)
 			observed = append(observed, observedNode{Node: member, status: answers[index].Result, failure: answers[index].Error})
 		}

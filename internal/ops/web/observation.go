@@ -43,10 +43,12 @@ type observation struct {
 	racks    rackTable
 	// missingLinks has the links of racks that their switch does not have.
 	missingLinks map[api.LinkID]bool
-	latencies    latencies
-	faults       []control.ActiveFault
-	errors       []error
-	traffic      trafficCache
+	// hasDeadProcess has the racks whose process is down.
+	hasDeadProcess map[fabric.RackID]bool
+	latencies      latencies
+	faults         []control.ActiveFault
+	errors         []error
+	traffic        trafficCache
 }
 
 // getName is operator.Fabric.GetName in constant time.
@@ -102,6 +104,7 @@ func (observer *observer) observeFabric(ctx context.Context) *observation {
 	var faultsError error
 	reflectors := nodes.ListNodes(api.RoleReflector, "")
 	group.Go(func() { sessions, _ = operator.AskNodes(ctx, nodes, reflectors, (*client.Client).GetPeers) })
+	group.Go(func() { queryHostedRacks(ctx, nodes) })
 	if nodes.Lab != nil && observer.members.openError == nil {
 		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, nodes.Timeout)
@@ -113,9 +116,14 @@ func (observer *observer) observeFabric(ctx context.Context) *observation {
 	group.Wait()
 
 	o.nodes = observer.members.applyAnswers(nodes, statuses)
+	o.hasDeadProcess = map[fabric.RackID]bool{}
 	for index := range o.nodes {
 		if member := &o.nodes[index]; member.RouterID != 0 {
 			o.routers[member.RouterID] = member
+		} else if !member.hasAnswered() {
+			for _, rack := range member.Racks {
+				o.hasDeadProcess[rack] = true
+			}
 		}
 	}
 	observer.reasons.markLastingReasons(o.startedAt, o.nodes)
