@@ -17,6 +17,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/rack/racktest"
+	"bilvane.example/evpn/internal/sys/driver"
 	"bilvane.example/evpn/internal/sys/tap"
 )
 
@@ -28,11 +29,23 @@ func (devices *recordedDevices) Reopen(location tap.Location, _ tap.Identity) (a
 }
 
 // mutexLoop runs each function on its caller's goroutine.
-type mutexLoop struct{ sync.Mutex }
+type mutexLoop struct {
+	sync.Mutex
+	isStopped bool
+}
+
+func (loop *mutexLoop) stop() {
+	loop.Lock()
+	defer loop.Unlock()
+	loop.isStopped = true
+}
 
 func (loop *mutexLoop) Do(function func(fabric.Instant)) error {
 	loop.Lock()
 	defer loop.Unlock()
+	if loop.isStopped {
+		return driver.ErrStopped
+	}
 	function(racktest.Start)
 	return nil
 }
@@ -53,13 +66,17 @@ func TestStoreOfReleaseOpensWhole(t *testing.T) {
 	expected := strings.Split(strings.TrimSpace(strings.ReplaceAll(string(listing), `"durable"`, `"pending"`)), "\n")
 	// The second start reads what the first has stored.
 	for range 2 {
+		loop := &mutexLoop{}
+		loop.Lock()
 		started, err := agent.Start(agent.Options{
-			Host: rack.New(settings, racktest.NewHarness(t, settings).GetEnvironment()), Settings: settings, Loop: &mutexLoop{},
+			Host: rack.New(settings, racktest.NewHarness(t, settings).GetEnvironment()), Settings: settings, Loop: loop,
 			GetNow: func() fabric.Instant { return racktest.Start }, Devices: &recordedDevices{}, Logger: slog.New(slog.DiscardHandler),
 		})
+		loop.Unlock()
 		machine.requireNoError(err)
 		vms, err := started.ListVMs(context.Background(), api.VMFilter{})
 		machine.requireNoError(err)
+		loop.stop()
 		started.Close()
 		var actual []string
 		for _, vm := range vms {
