@@ -1,7 +1,6 @@
 package vrf
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/gaissmai/bart"
@@ -15,6 +14,9 @@ import (
 type networkEntry struct {
 	// subnets holds the live records in ascending order.
 	subnets []*Record
+	// overlaps has a rival of each subnet that has one. It is valid with hasOverlapsListed.
+	overlaps          map[Key]*Record
+	hasOverlapsListed bool
 	// routes is nil until the first lookup.
 	routes *bart.Table[[]*Record]
 }
@@ -61,17 +63,6 @@ func (table *Table) FindL3Network(vni fabric.VNI) NetworkID {
 		return NetworkID(records[0].Owner)
 	}
 	return 0
-}
-
-// findOverlap returns another subnet of the network of key that overlaps subnet, or nil.
-func (table *Table) findOverlap(key Key, subnet *Subnet) *Record {
-	for _, other := range table.ListSubnets(NetworkID(key.Owner)) {
-		overlaps := func(gateway netip.Prefix) bool { return slices.ContainsFunc(subnet.Gateways, gateway.Overlaps) }
-		if other.Key != key && slices.ContainsFunc(other.Value.(*Subnet).Gateways, overlaps) {
-			return other
-		}
-	}
-	return nil
 }
 
 // RoutedSubnet is a live subnet of a live network that is in no conflict.

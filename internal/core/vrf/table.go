@@ -195,7 +195,7 @@ func (table *Table) updateIndexes(record *Record, isAdded bool) {
 	case *Subnet:
 		table.noteDefinition(NetworkID(record.Owner))
 		entry := table.getOrCreateEntry(NetworkID(record.Owner))
-		entry.subnets = updateList(entry.subnets, record, isAdded)
+		entry.subnets, entry.hasOverlapsListed = updateList(entry.subnets, record, isAdded), false
 		table.updateSubnetRoutes(entry, record, isAdded)
 	case *Declaration:
 		table.counts.Prefixes += sign * len(value.Prefixes)
