@@ -63,3 +63,15 @@ So a fabric in which no guest sends ARP pays 4.5 MB per switch of that size, and
 
 In 0.4 the former owner of an IP took it back once if it still answered, and the new one then did the same. With IPVS every node answers for a service IP, so each failover sent traffic back for some milliseconds (`former_owner_is_announced`).
 The former owner's answer is now an ordinary claim: it wins by a higher rank, or when the new owner misses its probes, which it has verified for 5 s. That deleted the count of reclaims per rack, their adoption from siblings, and a separate verification of reclaimed IPs.
+
+## What the lab found
+
+The lab's checker ignored IPs. `load.ip_reuses_per_second` now passes IPs between VMs, and `wrong_owners` judges what racks are told. With that workload 0.4 has a wrong answer in 60 of 500 seeds of `--focus on_demand`,
+and in 10 of 10 seeds of each of the saved scenarios `reused-ips-*`. The first version of this design had one in 5 of 6,700:
+
+| cause | change |
+|---|---|
+| A switch answered from the former owner's binding although it had the new address. That was *older* by its claim time: a managed VM's is its rack's wall clock, which may be behind fabric time | no answer relies on that order. A request for an IP with a second record goes to the owner |
+| The new owner's claim had expired while the former one could not be verified, so the binding stayed, and the first routed packet followed it | between two live claims, packets wait for the search |
+| A routed query made a switch join a subnet that it should have had | `returning_tenant_lacks_other_subnets`, which a tester (a model) found at the same time |
+| The checker missed a correction in the owner's own rack, and expected routing after the loss of every copy of the networks | both were its mistakes |

@@ -70,3 +70,15 @@ An address stores no rank, so its IP counts as declared until the first request 
 Binding each at once would close that gap, and add a record for every DHCP guest that nobody contacts.
 
 A late restore adds no binding. That gives no wrong answer and loses nothing irreplaceable: an unbound IP is flooded, and the reply binds it.
+
+## Declared IPs
+
+`silent_move_of_declared_ip_gets_former_owner` shows what remains. The wrong entry lasts until the announcement that the same request causes, after about 200 ms.
+
+| option | result |
+|---|---|
+| Direct every request to its owner | tried: one condition in `AnswerRequest`, and the script passes. No switch then answers from its table, which the documents promise. Four tests of `edge` fail for that, and `paused_guest_loses_arp_reply_of_switch` cannot set itself up |
+| The ingress holds the request, probes the owner itself, and then answers from the table | not built: the same round trip for every request, and state besides. The probe's answer takes no relay, so it would need a timeout that answers unverified |
+| **Direct the request if another record has the IP** | covers every move that the table could know of |
+
+A right first answer needs a round trip to the owner, so it excludes an answer from the table. That promise was kept.

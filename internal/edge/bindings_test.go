@@ -101,7 +101,9 @@ func TestIPv4WithTwoClaimantsGetsNoStaleAnswer(t *testing.T) {
 	}
 	f.expectAnswer(t, "two claimants", request, 0)
 	f.send(newDeclaration(serviceIPv4.ToIP(), remoteMAC, remoteRack, 4))
-	f.expectAnswer(t, "binding of the first claimant", request, remoteMAC)
+	if f.receiveFrame(request); f.edge.device.Counters.RequestsDirected != 1 {
+		t.Errorf("binding of the first claimant: directed %d requests, expected 1", f.edge.device.Counters.RequestsDirected)
+	}
 	f.send(newAddressUpdate(otherMAC, serviceIPv4, 5))
 	f.expectAnswer(t, "address that is newer than the binding", request, 0)
 }

@@ -8,4 +8,6 @@ Found by a tester (a model). `test/bugs/recovery/lagging_switch_withdraws_new_su
 - **Cause:** `SubnetState.Replaces` (`internal/core/vrf/link.go`) lets the version zero of a current switch replace any state, for a fabric that has lost every record. A switch that only lacks the new record sends the same.
   `Router.applySubnet` (`internal/rack/subnets.go`) reports each change at once, so the two switches' answers alternate at the round trip of the links. Each is also passed to the VM store.
 
-**Not fixed.** The rack could accept a version of zero only after every working link has repeated it.
+Fix: a switch says so only of a version that is 5 s older than its last exchange with a reflector. The rack reports at once only a higher version, which also bounds a disagreement about a conflict.
+
+Test: `recovery/lagging_switch_withdraws_new_subnet`.

@@ -9,4 +9,6 @@ Found by a tester (a model). `test/bugs/recovery/returning_tenant_lacks_other_su
 - **Cause:** `Set.LeaveIdle` (`internal/edge/tenants/set.go`) keeps the subnet with the local tombstone until its collection, and leaves the others, because `isNetworkInUse` ignores tombstones.
   `Set.Join` calls `joinSubnets` only for a tenant segment that is not imported, so the new VM imports nothing. Only a routed frame or a change of the network repairs that, and both need a reflector.
 
-**Not fixed.** `joinSubnets` could also follow a tenant segment's first local address.
+Fix: the first local address of a tenant segment completes its network. That waits for the next step of the loop, because a merge may run inside the commit of a join.
+
+Test: `recovery/returning_tenant_lacks_other_subnets`.

@@ -8,4 +8,6 @@ Found by a tester (a model). `test/bugs/recovery/slow_switch_restores_older_pref
 - **Cause:** a `vrf.Slot` has no version, so `Router.compareSlot` (`internal/edge/irb/racks.go`) dates it by its arrival. The slow switch writes the first list above its sibling's record of the second.
   It takes the second list for equal to its table, and writes nothing. The rack's next digests repair it.
 
-**Not fixed.** The rack could number the changes of each slot.
+Fix: the rack dates it, so siblings write equal records, and a late one loses or is ignored. A record from the future is still replaced. Cost: 8 bytes per slot on a link.
+
+Tests: `recovery/slow_switch_restores_older_prefixes`, `irb.TestSlotIsDatedByItsRack`.

@@ -188,6 +188,7 @@ With a SCENARIO, keep its topology and rates, and draw only the faults.`,
 	command.Flags().DurationVar(&size.Duration, "duration", 30*time.Second, "duration of the load; --focus dense draws its own unless this is given")
 	command.Flags().Var(&size.Focus, "focus", focusUsage)
 	command.Flags().BoolVar(&size.HasRouting, "routing", false, routingUsage)
+	command.Flags().BoolVar(&size.HasIPReuse, "ip-reuse", false, ipReuseUsage)
 	command.Flags().StringVar(&scenarioPath, "save", "", "write the scenario to `FILE` (default chaos-N.yaml)")
 	return command
 }

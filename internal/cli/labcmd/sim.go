@@ -25,6 +25,7 @@ const (
 	simGCPercent = 800
 	// maxDetailedFailures is the number of failing seeds of a batch that get their timelines printed.
 	maxDetailedFailures = 3
+	ipReuseUsage        = "add VMs that pass IPs to each other to each random scenario"
 	routingUsage        = "add networks and routed traffic to each random scenario"
 	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, dense, fills, large, on_demand, recovery, extreme, loss, paths, split, or (simulator only) saturation or timers"
 )
@@ -65,6 +66,7 @@ The exit code is 0 if every seed passed, and 1 otherwise.`,
 	set.DurationVar(&flags.size.Duration, "duration", 0, "duration of a random scenario's load (default 3s to 6s, or 6s to 40s with --focus dense)")
 	set.Var(&flags.size.Focus, "focus", focusUsage)
 	set.BoolVar(&flags.size.HasRouting, "routing", false, routingUsage)
+	set.BoolVar(&flags.size.HasIPReuse, "ip-reuse", false, ipReuseUsage)
 	set.StringVar(&flags.outputDirectory, "save", "", "write each failing scenario, or that of a single seed, to `DIR`/seed-N.yaml")
 	set.BoolVar(&flags.batch.ShouldShrink, "shrink", false, "drop faults and load from each failing scenario while it still fails")
 	set.BoolVar(&flags.showsLogs, "logs", false, "print the nodes' logs of a single seed")
@@ -79,7 +81,7 @@ func (flags *simFlags) prepareBatch(command *cobra.Command, arguments []string) 
 	case flags.batch.Count > 1 && (flags.showsLogs || flags.showsTrace):
 		return errors.New("--logs and --trace need a single seed: omit --count")
 	case len(arguments) > 0 && flags.size != chaos.Size{}:
-		return errors.New("--routing, --switches, --duration and --focus apply only to random scenarios: omit SCENARIO")
+		return errors.New("--routing, --ip-reuse, --switches, --duration and --focus apply only to random scenarios: omit SCENARIO")
 	}
 	flags.batch.GetScenario = func(seed uint64) (*scenario.Scenario, error) { return sim.DrawScenario(seed, flags.size) }
 	if len(arguments) > 0 {

@@ -67,6 +67,8 @@ func (state *SubnetState) Replaces(known *SubnetState) bool {
 type Slot struct {
 	Index       int
 	Declaration *Declaration
+	// ReadAt is the rack's fabric time when the slot had that content, or zero if the rack has none.
+	ReadAt fabric.Timestamp
 }
 
 // PageRequest asks a rack for each Slot of one page.
@@ -81,6 +83,7 @@ const (
 	entrySlotDigests
 	entryPageRequest
 	entryReportRequest
+	entryDatedSlot
 )
 
 func (state SubnetState) appendEntry(data []byte) []byte {
@@ -93,7 +96,12 @@ func (state SubnetState) appendEntry(data []byte) []byte {
 }
 
 func (slot Slot) appendEntry(data []byte) []byte {
-	data = appendInteger(append(data, entrySlot), slot.Index, 2)
+	if slot.ReadAt == 0 {
+		data = append(data, entrySlot)
+	} else {
+		data = appendInteger(append(data, entryDatedSlot), uint64(slot.ReadAt), 8)
+	}
+	data = appendInteger(data, slot.Index, 2)
 	if slot.Declaration == nil {
 		return appendValue(data, nil)
 	}
@@ -150,10 +158,11 @@ func (input *reader) readLinkEntry() LinkEntry {
 		}
 		return state
 	case entrySlot:
-		slot := Slot{Index: int(input.readInteger(2))}
-		slot.Declaration, _ = input.readValue(KindDeclaration).(*Declaration)
-		input.require(slot.Index < MaxRackSlots)
-		return slot
+		return input.readSlot(0)
+	case entryDatedSlot:
+		readAt := fabric.Timestamp(input.readInteger(8))
+		input.require(readAt > 0)
+		return input.readSlot(readAt)
 	case entrySlotDigests:
 		var digests SlotDigests
 		count := input.readInteger(2)
@@ -168,4 +177,11 @@ func (input *reader) readLinkEntry() LinkEntry {
 	}
 	input.require(false)
 	return nil
+}
+
+func (input *reader) readSlot(readAt fabric.Timestamp) Slot {
+	slot := Slot{Index: int(input.readInteger(2)), ReadAt: readAt}
+	slot.Declaration, _ = input.readValue(KindDeclaration).(*Declaration)
+	input.require(slot.Index < MaxRackSlots)
+	return slot
 }

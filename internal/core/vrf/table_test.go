@@ -125,7 +125,7 @@ func FuzzDecodeRecord(f *testing.F) {
 
 func FuzzDecodeLinkEntries(f *testing.F) {
 	f.Add(EncodeLinkEntries([]LinkEntry{
-		SubnetState{VNI: 1, Version: 2, Network: 3, Subnet: newSubnet("2001:db8::1/64")}, Slot{Index: 4}, SlotDigests{5, 6}, PageRequest{Page: 1}, ReportRequest{},
+		SubnetState{VNI: 1, Version: 2, Network: 3, Subnet: newSubnet("2001:db8::1/64")}, Slot{Index: 4}, Slot{Index: 4, ReadAt: 5}, SlotDigests{5, 6}, PageRequest{Page: 1}, ReportRequest{},
 	})[0])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		entries, _ := DecodeLinkEntries(body)

@@ -82,6 +82,10 @@ func (r *Router) resolveHost(now fabric.Instant, tenant *tenants.Segment, ip fab
 			return hostResolution{mac: answer.mac, needsSearch: now.Sub(answer.receivedAt) >= answerFreshTime}
 		}
 	}
+	// The order of two live claims does not show which guest has the IP, so a frame waits for the answer if a search can bring one.
+	if hasTwoClaims := owner.RouteCount > 1 || owner.RouteCount == 1 && owner.Route.MAC != owner.MAC; hasTwoClaims && !owner.IsUndisputed && r.IsOnline {
+		return hostResolution{needsSearch: true}
+	}
 	return hostResolution{mac: owner.MAC, needsSearch: true}
 }
 

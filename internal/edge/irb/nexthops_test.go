@@ -115,3 +115,27 @@ func TestFragmentsKeepTheHashOfTheirFlow(t *testing.T) {
 		t.Errorf("a datagram and two fragments have the hashes %x, expected one", hashes)
 	}
 }
+
+func TestPacketWaitsForTheAnswerBetweenTwoLiveClaims(t *testing.T) {
+	const ip = "10.0.1.200"
+	f, vni := newFixture(t, 7), getSubnetVNI(red, 1)
+	f.writeHost(vni, otherMAC, remoteRack, ip)
+	f.Tenants.Find(vni).Merge(&fabric.Address{Key: fabric.Key{VNI: vni, MAC: hostMAC}, Rack: remoteRack, Sequence: f.sequence + 1, IP: parseIP(ip).ToIPv4()})
+	if sent := f.routePacket(red, ip); sent.frame != nil || f.CountHeld() != 1 {
+		t.Fatalf("sent %+v and held %d packets, expected only one held", sent, f.CountHeld())
+	}
+	f.answerSearch(ip, hostMAC)
+	f.requireHost(ip, hostMAC)
+}
+
+func TestSlotIsDatedByItsRack(t *testing.T) {
+	f := newFixture(t, 7)
+	key, now := vrf.GetDeclarationKey(localRack, 0), f.Clock.Read(f.now)
+	f.Networks.Merge(&vrf.Record{Key: key, Sequence: fabric.Sequence(now - 2)})
+	for readAt, expectedCount := range map[fabric.Timestamp]int{now - 3: 0, now - 1: 1} {
+		records := f.compareSlot(f.now, f.link, vrf.Slot{Declaration: &vrf.Declaration{VM: fabric.Key{VNI: getSubnetVNI(red, 0), MAC: senderMAC}}, ReadAt: readAt}, nil)
+		if len(records) != expectedCount || expectedCount > 0 && records[0].Sequence != fabric.Sequence(readAt) {
+			t.Errorf("a slot read at %v gives %+v, expected %d records with that number", readAt, records, expectedCount)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package irb
 
 import (
+	"cmp"
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
@@ -15,6 +16,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// maxPageRequests bounds the burst that answers one report.
 	maxPageRequests = 4
+	// maxFeedLag is how long a record may take to reach a switch that exchanges changes with a complete mesh.
+	maxFeedLag = 5 * time.Second
 )
 
 // rackExchange is the state of the exchange of vrf.LinkEntry with this switch's racks.
@@ -65,7 +68,9 @@ func (r *Router) compareSubnet(l *links.Link, reported *vrf.SubnetState, answers
 		return answers
 	}
 	own := r.Networks.GetSubnetState(reported.VNI)
-	own.IsCurrent = r.HasTable && r.IsMeshComplete()
+	// The lack of a recent version is no sign that the fabric has lost its records.
+	mayBeInFlight := own.Version == 0 && time.Duration(r.Clock.Read(r.ExchangedAt)-fabric.Timestamp(reported.Version)).Abs() < maxFeedLag
+	own.IsCurrent = r.HasTable && r.IsMeshComplete() && !mayBeInFlight
 	if reported.Version > max(own.Version, r.racks.contradicted[own.VNI]) && reported.Network != own.Network && own.Network != 0 {
 		if r.racks.contradicted == nil {
 			r.racks.contradicted = map[fabric.VNI]fabric.Sequence{}
@@ -103,8 +108,12 @@ func (r *Router) compareSlot(now fabric.Instant, l *links.Link, slot vrf.Slot, r
 	if slot.Declaration != nil && l.IsPermitted(slot.Declaration.VM.VNI) {
 		value = slot.Declaration
 	}
-	if key := vrf.GetDeclarationKey(l.Rack, slot.Index); r.IsOnline && !vrf.IsEqual(value, r.Networks.GetValue(key)) {
-		return append(records, r.Networks.MakeSuccessor(r.Clock.Read(now), key, value))
+	key, clock := vrf.GetDeclarationKey(l.Rack, slot.Index), r.Clock.Read(now)
+	readAt, current := cmp.Or(slot.ReadAt, clock), r.Networks.Get(key)
+	// A sibling has then written a later content. A record from the future says nothing about that.
+	isOutdated := current != nil && current.Sequence >= fabric.Sequence(readAt) && current.Sequence <= fabric.Sequence(clock)
+	if r.IsOnline && !isOutdated && !vrf.IsEqual(value, r.Networks.GetValue(key)) {
+		return append(records, r.Networks.MakeSuccessor(readAt, key, value))
 	}
 	return records
 }

@@ -28,7 +28,8 @@ func (neighborCache *NeighborCache) AnswerRequest(now fabric.Instant, l *links.L
 	}
 	binding, location := tenant.ResolveIP(target)
 	request := verification{owner: binding.MAC, ip: target}
-	if !mayBeDeclared(&binding) || location == l.Rack {
+	// The clocks of racks and switches are not close enough to show that a rival's address precedes the binding.
+	if owner := tenant.FindIPOwner(target); !mayBeDeclared(&binding) || location == l.Rack || owner.HasRival(binding.MAC) {
 		request.unanswered = p
 	}
 	switch {

@@ -28,6 +28,7 @@ const (
 	timerStream       = 202
 	preparationStream = 203
 	routingStream     = 250
+	ipReuseRate       = 8
 )
 
 // Size fixes the two dimensions that decide the cost of a run, and the distribution of the rest.
@@ -38,6 +39,8 @@ type Size struct {
 	Focus    Focus
 	// HasRouting adds networks and routed traffic to the scenario that the seed has without it.
 	HasRouting bool
+	// HasIPReuse adds VMs that pass IPs to each other.
+	HasIPReuse bool
 }
 
 // Draw returns a valid scenario. Equal arguments give equal scenarios.
@@ -80,10 +83,13 @@ func addRouting(drawn *scenario.Scenario) {
 }
 
 func newGenerator(drawn *scenario.Scenario, size Size) *generator {
-	return &generator{Rand: rand.New(rand.NewPCG(drawn.Seed, chaosStream)), topology: &drawn.Topology, duration: size.Duration, bias: size.Focus.getBias(drawn.Seed)}
+	return &generator{Rand: rand.New(rand.NewPCG(drawn.Seed, chaosStream)), topology: &drawn.Topology, duration: size.Duration, hasIPReuse: size.HasIPReuse, bias: size.Focus.getBias(drawn.Seed)}
 }
 
 func (source *generator) completeScenario(drawn *scenario.Scenario) (*scenario.Scenario, error) {
+	if source.hasIPReuse {
+		drawn.Load.IPReusesPerSecond = ipReuseRate
+	}
 	drawn.Faults = source.drawFaults()
 	drawn.ApplyDefaults()
 	if err := drawn.Validate(); err != nil {
@@ -95,8 +101,9 @@ func (source *generator) completeScenario(drawn *scenario.Scenario) (*scenario.S
 type generator struct {
 	*rand.Rand
 	bias
-	topology *scenario.Topology
-	duration time.Duration
+	topology   *scenario.Topology
+	duration   time.Duration
+	hasIPReuse bool
 }
 
 func drawChoice[Value any](source *generator, values ...Value) Value {

@@ -90,6 +90,7 @@ func (c *checker) indexHistory() (*findings, error) {
 	if err := c.indexPackets(&results.packetCounts); err != nil {
 		return nil, err
 	}
+	c.indexIPQueries()
 	c.matchDetections(results)
 	c.buildTimelines(results)
 	failures := make([]error, len(c.rackProcesses))

@@ -8,6 +8,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/plan"
 )
 
 // Input is one recorded run.
@@ -31,6 +32,8 @@ type Oracle struct {
 	Networks map[fabric.VNI][]fabric.VNI
 	// Events is in order of time.
 	Events []Event
+	// Tenures has the owners of each reused IP, in order of time.
+	Tenures map[fabric.IPv4][]plan.Tenure
 	// MoveFlows and RestartFlows hold the IDs of the flows that only measure a figure. A restart flow hashes to a restarted switch.
 	MoveFlows    map[uint32]bool
 	RestartFlows map[uint32]fabric.RouterID

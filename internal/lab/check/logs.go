@@ -25,6 +25,8 @@ type incarnation struct {
 	// routes holds the confirmations, advertisements and acknowledgements.
 	routes []routeRecord
 	sent   []packet
+	// ipRecords holds the queries for reused IPs, and their results.
+	ipRecords []history.Record
 }
 
 // routeRecord is a history.Record of a confirmation, an advertisement or an acknowledgement, in a third of the space.
@@ -127,6 +129,8 @@ func (reader *logReader) scanLog(process *incarnation) error {
 			if index, isKnown := reader.checker.findVM(record.Key); isKnown {
 				process.routes = append(process.routes, routeRecord{record.Time, index, record.RouteID, record.Rack, record.Kind, record.Flag})
 			}
+		case history.KindIPQuery, history.KindIPOwner:
+			process.ipRecords = append(process.ipRecords, *record)
 		case history.KindSent:
 			process.sent = append(process.sent, newPacket(record))
 		}

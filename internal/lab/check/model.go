@@ -37,6 +37,7 @@ type router struct {
 	links      []*link
 
 	incarnations []*incarnation
+	ipQueries    []*ipQuery
 	// isolations lists the intervals in which a running switch was certainly cut off.
 	isolations []isolation
 	// loadTable parses the table history once. Most routers never need to keep theirs. A rule calls getTable.

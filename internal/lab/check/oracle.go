@@ -47,6 +47,10 @@ func NewOracle(schedule *plan.Plan) *Oracle {
 			oracle.Networks[vni] = subnets
 		}
 	}
+	oracle.Tenures = map[fabric.IPv4][]plan.Tenure{}
+	for _, reused := range schedule.ReusedIPs {
+		oracle.Tenures[reused.IP] = reused.Tenures
+	}
 	oracle.MoveFlows, oracle.RestartFlows = map[uint32]bool{}, map[uint32]fabric.RouterID{}
 	for _, flow := range schedule.MoveFlows {
 		oracle.MoveFlows[uint32(flow.ID)] = true

@@ -57,6 +57,7 @@ func (w *worker) checkRouter(r *router) {
 	}
 	c.checkWithdrawals()
 	c.checkExpiries()
+	c.checkIPOwners()
 	c.checkIsolatedAdvertisements()
 	for index := range c.forwarding.packetRecords {
 		switch record := &c.forwarding.packetRecords[index]; record.Kind {

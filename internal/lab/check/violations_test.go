@@ -280,7 +280,7 @@ var tableCases = []violationCase{
 
 func TestEachViolationFiresAlone(t *testing.T) {
 	untested := report.New().Violations
-	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases, exemptionCases, attributionCases, restartCases, acceptanceCases, chainCases, expiryCases) {
+	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases, exemptionCases, attributionCases, restartCases, acceptanceCases, chainCases, expiryCases, ownerCases) {
 		delete(untested, current.violation)
 		t.Run(current.name, func(t *testing.T) {
 			clean, broken := newScript(), newScript()

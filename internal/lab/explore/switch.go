@@ -86,7 +86,9 @@ func (h *switchHost) MergeAddress(_ fabric.Instant, imported *replica.Import, re
 	return isApplied
 }
 
-func (*switchHost) MergeBinding(fabric.Instant, *replica.Import, *fabric.Binding, bool) bool { return false }
+func (*switchHost) MergeBinding(fabric.Instant, *replica.Import, *fabric.Binding, bool) bool {
+	return false
+}
 
 // VerifyAddress does nothing. A new advertisement would be a move, and would hide the loss of the record.
 func (*switchHost) VerifyAddress(fabric.Instant, *replica.Import, *fabric.Address) {}

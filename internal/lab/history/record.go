@@ -70,17 +70,22 @@ const (
 	// KindReceived sets Packet, Key (with the VNI on the link), Rack, Node (the link's switch),
 	// SourceRack and Flag (FlagProbe, FlagDelivered, FlagRouted).
 	KindReceived
+	// KindIPQuery sets Packet (from NewQueryID), Rack, Node (the link's switch, or 0) and Flag (FlagRouted).
+	KindIPQuery
+	// KindIPOwner sets Packet (that of its query), Key (the owner that a frame names), Rack, Node (the link's switch) and Flag (FlagRouted, FlagAnnouncement).
+	KindIPOwner
 	kindCount
 )
 
 // IsValid reports whether Log.Visit can return a record of this kind.
 func (kind Kind) IsValid() bool { return kind >= KindAddress && kind < kindCount }
 
-// Bits of Record.Flag in KindSent and KindReceived.
+// Bits of Record.Flag in the records of a rack.
 const (
 	FlagProbe uint8 = 1 << iota
 	FlagDelivered
 	FlagRouted
+	FlagAnnouncement
 )
 
 // Bits of Record.Flag in KindAdvertisement and KindAcceptance.
@@ -89,6 +94,14 @@ const (
 	// FlagRoute means that the sender originated the record.
 	FlagRoute
 )
+
+// NewQueryID identifies the query for the owner of ip by the VM with the index source.
+func NewQueryID(ip fabric.IPv4, source uint32) PacketID {
+	return PacketID{Flow: uint32(ip), Index: source}
+}
+
+// GetQueryIP returns the ip of NewQueryID.
+func (id PacketID) GetQueryIP() fabric.IPv4 { return fabric.IPv4(id.Flow) }
 
 // RouteID is a hash of a record's version. It tells two routes to one rack apart, and cannot order them.
 type RouteID uint32

@@ -42,6 +42,7 @@ func Build(layout *topology.Topology) *Plan {
 	neighborCache.addFaultFlows()
 	changed := plan.addEvents(resolver, neighborCache.pinned)
 	plan.markPreparedMoves()
+	plan.addIPQueries()
 	neighborCache.addFinalFlows(changed)
 	neighborCache.addMoveFlows(changed)
 	neighborCache.addRestartFlows(changed)

@@ -72,6 +72,10 @@ func (plan *Plan) addEvents(resolver *Resolver, pinned map[topology.VMID]bool) m
 	if surge := source.Load.Surge; surge.MovesPerSecond > 0 {
 		generator.scheduleRepeatedly(surge.At, surge.At+surge.For, computeInterval(surge.MovesPerSecond), generator.addMove)
 	}
+	if rate := source.Load.IPReusesPerSecond; rate > 0 {
+		plan.reusedByVM = map[topology.VMID]*ReusedIP{}
+		generator.scheduleRepeatedly(0, plan.LoadEnd, computeInterval(rate), generator.addIPReuse)
+	}
 	for index := range plan.Faults {
 		fault := &plan.Faults[index]
 		if fault.Action == scenario.ActionEvacuate {
@@ -125,10 +129,10 @@ func (generator *eventGenerator) appendEvent(id topology.VMID, to fabric.RackID)
 	return event
 }
 
-// drawVM returns a VM that exists and is not pinned.
+// drawVM returns a VM that exists, is not pinned, and has had no ReusedIP.
 func (generator *eventGenerator) drawVM(drawIndex func() int) (topology.VMID, bool) {
 	for range maxDraws {
-		if id := topology.VMID(drawIndex()); !generator.pinned[id] && generator.getLocation(id) != fabric.NoRack {
+		if id := topology.VMID(drawIndex()); !generator.pinned[id] && generator.plan.reusedByVM[id] == nil && generator.getLocation(id) != fabric.NoRack {
 			return id, true
 		}
 	}

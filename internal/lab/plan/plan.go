@@ -29,6 +29,9 @@ type Plan struct {
 	// MoveFlows and RestartFlows only measure a figure: no deadline applies to their gaps. Their IDs follow those of Flows.
 	MoveFlows    []Flow
 	RestartFlows []RestartFlow
+	// IPQueries ask for the owners of ReusedIPs, in ascending order of At.
+	ReusedIPs []*ReusedIP
+	IPQueries []IPQuery
 	// LoadEnd is the end of VM events and background traffic.
 	LoadEnd time.Duration
 	// SettledAt is when the fabric must have converged: 5 s after LoadEnd and the last undo, and
@@ -37,7 +40,8 @@ type Plan struct {
 	// End is when the final checkpoint is taken. The final flows run between SettledAt and End.
 	End time.Duration
 
-	traffic trafficModel
+	traffic    trafficModel
+	reusedByVM map[topology.VMID]*ReusedIP
 }
 
 // Event creates (From is NoRack), deletes (To is NoRack) or moves a VM. From never equals To.

@@ -90,6 +90,7 @@ const (
 	IsolatedAdvertisements Violation = "isolated_advertisements"
 	IsolatedDrops          Violation = "isolated_drops"
 	TenantLeaks            Violation = "tenant_leaks"
+	WrongOwners            Violation = "wrong_owners"
 	FinalMismatches        Violation = "final_mismatches"
 )
 

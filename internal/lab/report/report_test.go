@@ -26,7 +26,7 @@ func TestFileHasEveryPublicKey(t *testing.T) {
 		"switch_rss_mb": distribution, "reflector_rss_mb": distribution, "cpu_cores": "", "false_detections": "",
 		"packets": "unicast_sent unicast_delivered unicast_reordered broadcast_sent broadcast_expected broadcast_delivered",
 		"violations": "loops duplicates echoes late_withdrawals late_failovers late_broadcasts late_moves stale_overrides " +
-			"lost_addresses isolated_advertisements isolated_drops tenant_leaks final_mismatches",
+			"lost_addresses isolated_advertisements isolated_drops tenant_leaks wrong_owners final_mismatches",
 	} {
 		object, _ := decoded[key].(map[string]any)
 		if decoded[key] == nil || len(object) != len(strings.Fields(members)) {

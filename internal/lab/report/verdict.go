@@ -22,7 +22,7 @@ func ListPromises() []Promise { return slices.Clone(promises) }
 var promises = []Promise{
 	{"1. No loop, no duplicate", []Violation{Loops, Duplicates, Echoes, LateBroadcasts}},
 	{"2. Failover in 500 ms", []Violation{LateWithdrawals, LateFailovers}},
-	{"3. Moves in 1 s, in order", []Violation{LateMoves, StaleOverrides}},
+	{"3. Moves in 1 s, in order", []Violation{LateMoves, StaleOverrides, WrongOwners}},
 	{"4. Durability", []Violation{LostAddresses}},
 	{"5. Isolation", []Violation{IsolatedAdvertisements, IsolatedDrops}},
 	{"Tenant isolation", []Violation{TenantLeaks}},

@@ -135,6 +135,9 @@ func (check *validator) checkNetworks(size *Topology) {
 	}
 }
 
+// maxIPReuses bounds load.ip_reuses_per_second over a run.
+const maxIPReuses = 100_000
+
 func (check *validator) checkLoad(load *Load) {
 	requireRange(check, "load.duration", load.Duration, 0, maxDuration)
 	requireRange(check, "load.move_zipf", load.MoveZipf, 0, 10)
@@ -152,6 +155,7 @@ func (check *validator) checkLoad(load *Load) {
 	size := &check.scenario.Topology
 	checkRate("load.moves_per_second", load.MovesPerSecond, maxEvents)
 	checkRate("load.churn_per_second", load.ChurnPerSecond, maxVMs-size.VMs)
+	checkRate("load.ip_reuses_per_second", load.IPReusesPerSecond, min(maxIPReuses, maxVMs-size.VMs))
 	checkRate("load.unicast_pps", load.UnicastPPS, maxPackets)
 	checkRate("load.broadcast_pps", load.BroadcastPPS, maxPackets)
 	checkRate("load.cross_network_pps", load.CrossNetworkPPS, maxPackets)

@@ -151,6 +151,9 @@ func listSimplerScenarios(source *scenario.Scenario) []*scenario.Scenario {
 		candidate := addCandidate()
 		candidate.Topology.SegmentsPerNetwork, candidate.Load.RoutedUnicast, candidate.Load.CrossNetworkPPS = nil, 0, 0
 	}
+	if source.Load.IPReusesPerSecond > 0 {
+		addCandidate().Load.IPReusesPerSecond = 0
+	}
 	if source.Load.ChurnPerSecond > 0 {
 		addCandidate().Load.ChurnPerSecond = 0
 	}

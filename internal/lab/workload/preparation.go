@@ -18,7 +18,7 @@ func (workload *Workload) prepareMove(now fabric.Instant, event plan.Event, sequ
 		return err
 	}
 	workload.preparedRacks[event.VM] = event.To
-	return errors.Join(err, workload.AddVM(now, event.To, rack.Arrival{VM: workload.describeVM(event.VM), IsMigration: true, Sequence: sequence, State: api.VMInactive}))
+	return errors.Join(err, workload.AddVM(now, event.To, rack.Arrival{VM: workload.describeVM(event.VM, event.At), IsMigration: true, Sequence: sequence, State: api.VMInactive}))
 }
 
 func (workload *Workload) pauseSource(now fabric.Instant, event plan.Event) error {

@@ -34,6 +34,7 @@ func (workload *Workload) findNextPacket(elapsed time.Duration) {
 
 // sendPackets sends the packets that are scheduled up to elapsed after the start of the load.
 func (workload *Workload) sendPackets(now fabric.Instant, elapsed time.Duration) {
+	workload.sendIPQueries(now, elapsed)
 	for workload.hasNextPacket && workload.nextPacket.At <= elapsed {
 		workload.sendPlannedPacket(now, &workload.nextPacket)
 		workload.findNextPacket(elapsed)
@@ -82,6 +83,9 @@ func (workload *Workload) sendTestPacket(now fabric.Instant, udp packet.UDP, con
 }
 
 func (workload *Workload) receiveFrame(now fabric.Instant, delivery rack.Delivery) {
+	if len(workload.plan.ReusedIPs) > 0 {
+		workload.recordIPOwner(now, delivery)
+	}
 	if !packet.IsUDP(delivery.Frame) {
 		// An ICMP error of the gateway ends with the test packet that it quotes.
 		return

@@ -39,6 +39,8 @@ type Workload struct {
 	isPaused      map[topology.VMID]bool
 	// events holds the events that involve a local rack and have not run yet.
 	events []plan.Handover
+	// queries holds those of all VMs that are not due yet.
+	queries []plan.IPQuery
 
 	// loadStart is zero until StartLoad.
 	loadStart     fabric.Instant
@@ -60,6 +62,7 @@ func New(settings config.RackHost, environment node.Environment, schedule *plan.
 		environment:   environment,
 		plan:          schedule,
 		recorder:      recorder,
+		queries:       schedule.IPQueries,
 		localRacks:    make(map[fabric.RackID]bool),
 		locations:     make(map[topology.VMID]fabric.RackID),
 		preparedRacks: make(map[topology.VMID]fabric.RackID),
@@ -74,7 +77,7 @@ func New(settings config.RackHost, environment node.Environment, schedule *plan.
 	}
 	for index, vm := range schedule.Topology.VMs {
 		if local, id := rackSettings[vm.Rack], topology.VMID(index); local != nil {
-			local.VMs = append(local.VMs, workload.describeVM(id))
+			local.VMs = append(local.VMs, workload.describeVM(id, 0))
 			workload.locations[id] = vm.Rack
 		}
 	}
@@ -90,9 +93,9 @@ func New(settings config.RackHost, environment node.Environment, schedule *plan.
 	return workload
 }
 
-func (workload *Workload) describeVM(id topology.VMID) config.VM {
+func (workload *Workload) describeVM(id topology.VMID, at time.Duration) config.VM {
 	vm := workload.plan.GetVM(id)
-	return config.VM{VNI: vm.VNI, MAC: id.MAC(), IP: workload.plan.GetIP(id), IsManaged: vm.IsManaged}
+	return config.VM{VNI: vm.VNI, MAC: id.MAC(), IP: workload.plan.GetIPAt(id, at), IsManaged: vm.IsManaged}
 }
 
 // ScheduleEvents returns the local events for rack processes whose clocks are each wrong by up to clockError. It reads
@@ -139,6 +142,9 @@ func (workload *Workload) Advance(now fabric.Instant) fabric.Instant {
 	deadline := workload.Host.Advance(now)
 	if len(workload.events) > 0 {
 		deadline = min(deadline, workload.loadStart.Add(workload.events[0].Due))
+	}
+	if len(workload.queries) > 0 {
+		deadline = min(deadline, workload.loadStart.Add(workload.queries[0].At))
 	}
 	if workload.hasNextPacket {
 		deadline = min(deadline, workload.loadStart.Add((workload.nextPacket.At + sendTick - 1).Truncate(sendTick)))
@@ -193,5 +199,5 @@ func (workload *Workload) relocateVM(now fabric.Instant, event plan.Event, seque
 		delete(workload.preparedRacks, event.VM)
 		return workload.ActivateVM(now, event.To, workload.plan.GetKey(event.VM))
 	}
-	return workload.AddVM(now, event.To, rack.Arrival{VM: workload.describeVM(event.VM), IsMigration: event.IsMove(), Sequence: sequence})
+	return workload.AddVM(now, event.To, rack.Arrival{VM: workload.describeVM(event.VM, event.At), IsMigration: event.IsMove(), Sequence: sequence})
 }
