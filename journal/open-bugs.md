@@ -16,7 +16,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | The addresses of an expired rack return | | a [design limit](timeouts.md#the-view): no disk holds attachments |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
-| A silent move of a declared IP | none | a [design limit](silent-ip-moves.md#the-first-answer) |
+| A silent move of a declared IP | `forwarding/silent_move_of_declared_ip_gets_former_owner` | [the fix ends the answers from the table](silent-ip-moves.md#declared-ips) |
 | Wrong answers in dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
 | [A copy follows its original](blackbox-on-a-saturated-host.md#a-copy-followed-its-original) | `TestKnownReversionOfCopyToThePathOfItsOriginal` in `internal/edge` | |

@@ -181,17 +181,17 @@ func (table *prefixTable) releaseDeparted(now fabric.Instant) {
 // maxPushedSlots bounds the datagrams of one Advance. The switches find the other changes by the digests.
 const maxPushedSlots = 2 * vrf.SlotsPerPage
 
-func (table *prefixTable) takeChanges(entries []vrf.LinkEntry) []vrf.LinkEntry {
+func (table *prefixTable) takeChanges(entries []vrf.LinkEntry, readAt fabric.Timestamp) []vrf.LinkEntry {
 	for _, slot := range table.changed[:min(len(table.changed), maxPushedSlots)] {
-		entries = append(entries, vrf.Slot{Index: slot, Declaration: table.slots[slot]})
+		entries = append(entries, vrf.Slot{Index: slot, Declaration: table.slots[slot], ReadAt: readAt})
 	}
 	table.changed = nil
 	return entries
 }
 
-func (table *prefixTable) appendPage(entries []vrf.LinkEntry, page int) []vrf.LinkEntry {
+func (table *prefixTable) appendPage(entries []vrf.LinkEntry, page int, readAt fabric.Timestamp) []vrf.LinkEntry {
 	for index := page * vrf.SlotsPerPage; index < (page+1)*vrf.SlotsPerPage; index++ {
-		slot := vrf.Slot{Index: index}
+		slot := vrf.Slot{Index: index, ReadAt: readAt}
 		if index < len(table.slots) {
 			slot.Declaration = table.slots[index]
 		}

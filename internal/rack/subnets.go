@@ -96,7 +96,7 @@ func (router *Router) advance(now fabric.Instant, rack *rack) {
 	for _, vni := range vnis {
 		entries = append(entries, rack.getSubnetState(vni))
 	}
-	state.newVNIs, entries = nil, state.prefixes.takeChanges(entries)
+	state.newVNIs, entries = nil, state.prefixes.takeChanges(entries, rack.holdover.Read(now))
 	for index := range rack.links {
 		router.sendEntries(rack, &rack.links[index], entries)
 	}
@@ -133,7 +133,7 @@ func (router *Router) sendEntries(rack *rack, link *link, entries []vrf.LinkEntr
 }
 
 // handleAnswer handles a packet.KindRouting from the switch of link.
-func (router *Router) handleAnswer(rack *rack, link *link, body []byte) {
+func (router *Router) handleAnswer(now fabric.Instant, rack *rack, link *link, body []byte) {
 	entries, err := vrf.DecodeLinkEntries(body)
 	if err != nil {
 		router.host.counters.Malformed++
@@ -144,7 +144,7 @@ func (router *Router) handleAnswer(rack *rack, link *link, body []byte) {
 		case vrf.SubnetState:
 			router.applySubnet(rack, entry)
 		case vrf.PageRequest:
-			replies = rack.routing.prefixes.appendPage(replies, entry.Page)
+			replies = rack.routing.prefixes.appendPage(replies, entry.Page, rack.holdover.Read(now))
 		case vrf.ReportRequest:
 			rack.routing.hasNetworks = true
 		}
@@ -159,7 +159,10 @@ func (router *Router) applySubnet(rack *rack, received vrf.SubnetState) {
 	}
 	router.advertiseRouter(rack, getWithdrawnPart(known, received.Subnet), 0)
 	rack.setSubnetState(received)
-	rack.routing.newVNIs = append(rack.routing.newVNIs, received.VNI)
+	if received.Version > known.Version {
+		// Two switches that disagree on one version would otherwise take turns at once.
+		rack.routing.newVNIs = append(rack.routing.newVNIs, received.VNI)
+	}
 	router.advertiseRouter(rack, received, dhcp.RouterLifetime)
 	router.observeSubnet(rack.id, received.VNI, vrf.EncodeLinkEntries([]vrf.LinkEntry{received})[0])
 }
