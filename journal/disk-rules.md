@@ -51,6 +51,22 @@ Recording each start's generation would also find a restored copy of the directo
 A start fails where it used to continue with fewer VMs: with damage at the same frame of both files, or with a torn last frame beside a lost second file.
 A rack process with a failing disk is no longer settled or ready. Calls fail while its file system is unmounted.
 
+## The reflector's store
+
+**Which database is this?** A reopened one was accepted if its commit number was high enough. It must now end with a commit of this process, by number and metadata, and the numbers continue across a rewrite.
+A random ID in a new key would not tell two states of one database apart. Anything else is set aside in `corrupt/` and rewritten from memory.
+After a mere write error the store is not rewritten whole: the reopening verifies every record, and Pebble writes the log that it has read to a new table file and a new manifest. A rewrite would need space that a full disk lacks.
+
+Unlike a rack process, a reflector goes on below the mount point. A disk that it finds old at a start is a case that its recovery has anyway.
+
+**Truncation.** A size does not show it, because the next write restores the size and leaves a hole. Each commit therefore reads back the last 128 bytes of the one before. That has no window, unlike a check before the write.
+The first draft computed the checksum after `Write`, and hung the tests under the race detector: in that build Pebble's file layer scrambles the buffer, as its interface permits.
+
+**Read is not synced.** The commit marker could tell whether the last commit was synced. One empty commit after each start is simpler, and the simulator runs it too.
+
+**The name.** 0.4 and 0.5 store records that 0.3 takes for corruption, and 0.5 some that 0.4 does. Renaming the directory to `format-3` would be cleaner, but the manual and operators' scripts name `format-2/`.
+Every release refuses a directory with a higher `format-N` entry, and parses `format-03` as 3. So that empty file is the guard, and a real `format-3` is still refused by 0.5.
+
 ## The drain file
 
 A save compares the state with the file, not with a memory of it, so a restart rewrites a deleted or outdated one. A switch gains no periodic check; only a failed save has a timer.

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"bilvane.example/evpn/api"
@@ -13,6 +14,7 @@ import (
 	"bilvane.example/evpn/internal/daemon/watch"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/store"
 )
 
 // RunReflector runs a route reflector until ctx is canceled.
@@ -62,6 +64,8 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	process.handleInspection(machine)
 	admin.HandleStream(process.admin, api.WatchAddresses, watch.NewServer(machine, process.driver.Do).ServeStream)
 	handleReload(process, settings, config.LoadReflector, machine.Reconfigure)
+	checkNextStart := process.checkNextStart
+	process.checkNextStart = func() error { return errors.Join(checkStoreRestart(disk.Store, settings), checkNextStart()) }
 	process.handleRetirement(machine)
 	process.handleNetworkChanges(machine)
 	process.handleBackup(machine, disk.Store, settings.DataDir)
@@ -76,6 +80,15 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 		process.lab.ServeSnapshots(disk.Snapshot)
 	}
 	return process.runMachine(ctx, descriptorGuard{machine}, LocalInputs{})
+}
+
+// checkStoreRestart lets a reflector leave a failed disk for another data_dir, unless a stalled write keeps it from ending.
+func checkStoreRestart(disk *store.Store, running config.Reflector) error {
+	err := disk.CheckRestart()
+	if next, loadErr := config.LoadReflector(running.Path); err == nil || loadErr == nil && next.DataDir != running.DataDir && !errors.Is(err, store.ErrStalled) {
+		return nil
+	}
+	return fmt.Errorf("the next process could not open data_dir %s: %w", running.DataDir, err)
 }
 
 // descriptorGuard keeps a quarter of the file descriptors for the store and the admin API.

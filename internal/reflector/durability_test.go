@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/replication/durability"
 )
@@ -84,5 +85,23 @@ func TestSilentReplicaIsSentOneWindowOfClaims(t *testing.T) {
 	}
 	if f.RunFor(f.reflector.parameters.ReplicaTimeout / 2); len(f.first.AcknowledgedIDs) != batchCount {
 		t.Errorf("%d of %d batches acknowledged", len(f.first.AcknowledgedIDs), batchCount)
+	}
+}
+
+func TestRestoredRecordIsAcknowledgedOnlyAfterACommit(t *testing.T) {
+	f, record := newStartingFixture(), newAddress(100, 0, 1, 5)
+	f.isDiskHeld = true
+	f.reflector.BeginRestore(node.StoreMetadata{SavedAt: f.GetFabricTime()})
+	f.restore(record)
+	f.reflector.FinishRestore(true)
+	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
+	f.RunFor(config.DefaultRecoveryTimeout)
+	f.send(f.first, newUpdate(record), &wire.Barrier{ID: 1})
+	if f.RunFor(time.Second); !f.isServing() || len(f.first.AcknowledgedIDs) > 0 {
+		t.Fatalf("serving is %t with the acknowledged IDs %v, expected true with none", f.isServing(), f.first.AcknowledgedIDs)
+	}
+	f.isDiskHeld = false
+	if f.RunFor(time.Second); len(f.first.AcknowledgedIDs) != 1 {
+		t.Errorf("the acknowledged IDs are %v after the commit, expected one", f.first.AcknowledgedIDs)
 	}
 }

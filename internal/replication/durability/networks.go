@@ -33,7 +33,9 @@ func (w *Writer) GetNetworkPosition() Position { return w.networks.enqueued }
 func (w *Writer) AwaitNetworks() { w.networks.isAwaited = len(w.networks.dirty) > 0 }
 
 // AreNetworksStored reports whether the disk holds every change of the networks up to position.
-func (w *Writer) AreNetworksStored(position Position) bool { return position <= w.networks.stored }
+func (w *Writer) AreNetworksStored(position Position) bool {
+	return !w.isUnsynced && position <= w.networks.stored
+}
 
 // RewriteNetworks follows StartRewrite.
 func (w *Writer) RewriteNetworks(table *vrf.Table) {

@@ -59,6 +59,8 @@ type Writer struct {
 	lastCommitAt            fabric.Instant
 	// metadata is what the disk holds.
 	metadata node.StoreMetadata
+	// isUnsynced lasts from a restore until the first commit. The store may have read a commit whose sync has failed.
+	isUnsynced bool
 }
 
 // NewWriter returns the writer of an empty store.
@@ -67,7 +69,9 @@ func NewWriter(store node.Store, server *replica.Server, parameters *tuning.Para
 }
 
 // RestoreMetadata records what the disk holds at the start.
-func (w *Writer) RestoreMetadata(metadata node.StoreMetadata) { w.metadata = metadata }
+func (w *Writer) RestoreMetadata(metadata node.StoreMetadata) {
+	w.metadata, w.isUnsynced = metadata, true
+}
 
 // GetSavedAt returns the fabric time of the last commit that completed a recovered table.
 func (w *Writer) GetSavedAt() fabric.Timestamp { return w.metadata.SavedAt }
@@ -131,7 +135,9 @@ func (w *Writer) AddBarrier() Position {
 }
 
 // IsStored reports whether the disk holds every change up to position.
-func (w *Writer) IsStored(position Position) bool { return max(position, w.rewriteEnd) <= w.stored }
+func (w *Writer) IsStored(position Position) bool {
+	return !w.isUnsynced && max(position, w.rewriteEnd) <= w.stored
+}
 
 // CountUnsaved returns the number of changed addresses and bindings that are not durable yet.
 func (w *Writer) CountUnsaved() int {
@@ -169,7 +175,7 @@ func (w *Writer) FinishCommit(hasFailed bool) {
 	w.stored += Position(w.batchKeyCount)
 	w.networks.stored = w.networks.batched
 	w.server.RecordStored(w.batch.Metadata.Retention)
-	w.metadata = w.batch.Metadata
+	w.metadata, w.isUnsynced = w.batch.Metadata, false
 }
 
 // GetDeadline returns when the next call of Commit is due. With isRecovered the disk must record that its table is whole.
@@ -180,6 +186,8 @@ func (w *Writer) GetDeadline(isRecovered bool) fabric.Instant {
 		return fabric.Never
 	case w.hasFailed:
 		// A failed commit is retried after the idle interval.
+	case w.isUnsynced:
+		interval = 0
 	case len(w.dirty)+len(w.dirtyBindings)+len(w.networks.dirty) == 0 && !w.votes.isDirty && w.metadata.Retention == w.server.GetRetention() && (!isRecovered || w.metadata.SavedAt != 0):
 		return fabric.Never
 	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords, w.networks.isAwaited, w.votes.isDirty:

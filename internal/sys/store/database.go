@@ -148,10 +148,13 @@ func (db *database) enableCommits(options Options, compactor *compactor, segment
 	return db.closeAfterError(err)
 }
 
-// checkFiles returns the first write error. The loss of a file counts as one.
-func (db *database) checkFiles() error {
+// checkFiles returns the first write error. The loss or change of a file counts as one.
+func (db *database) checkFiles() error { return db.checkContents(false) }
+
+// checkContents is checkFiles, which with isWhole also reads the open logs.
+func (db *database) checkContents(isWhole bool) error {
 	_ = db.disk.runWrite(func() error {
-		if err := db.disk.files.checkLastSeen(db.disk.FS); err != nil {
+		if err := db.disk.files.checkLastSeen(db.disk.FS, isWhole); err != nil {
 			return err
 		}
 		return checkSameFile(db.disk.FS, filepath.Join(db.path, markerFileName), db.marker.file)

@@ -13,12 +13,31 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// guardFileName is an empty file that 0.2 to 0.4 take for a database of format 3, so that they refuse the data directory. They would
+// set aside a database of format 2 with the records of a later release as corrupt.
+const guardFileName = formatPrefix + "03"
+
+// createGuardFile must precede the first write to the database.
+func createGuardFile(disk vfs.FS, directory string) error {
+	path := filepath.Join(directory, guardFileName)
+	if _, err := disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return syncDirectory(disk, directory)
+}
+
 // listFormats returns the version of each database in directory.
 func listFormats(disk vfs.FS, directory string) (versions []int, err error) {
 	names, err := disk.List(directory)
 	for _, name := range names {
 		suffix, hasPrefix := strings.CutPrefix(name, formatPrefix)
-		if version, err := strconv.Atoi(suffix); hasPrefix && err == nil {
+		if version, err := strconv.Atoi(suffix); hasPrefix && err == nil && name != guardFileName {
 			versions = append(versions, version)
 		}
 	}

@@ -24,7 +24,7 @@ type failStopFS struct {
 
 func newFailStopFS(directory string, options Options) *failStopFS {
 	disk := &failStopFS{
-		FS: options.FS, files: fileSet{directory: directory, names: map[string]struct{}{}},
+		FS: options.FS, files: fileSet{directory: directory, names: map[string]*fileState{}},
 		beforeSync: options.BeforeSync, hasFailed: make(chan struct{}),
 	}
 	disk.files.addExisting(options.FS)
@@ -65,12 +65,12 @@ func (disk *failStopFS) runSync(syncFile func() error) error {
 }
 
 func (disk *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (vfs.File, error) {
-	file := &failStopFile{File: vfs.NewMemFile(nil), disk: disk}
+	file := &failStopFile{File: vfs.NewMemFile(nil), disk: disk, state: &fileState{isOpen: true}}
 	return file, disk.runWrite(func() error {
 		opened, err := open()
 		if err == nil {
 			file.File = opened
-			disk.files.addPath(name)
+			disk.files.addPath(name, file.state)
 		}
 		return err
 	})
@@ -94,12 +94,12 @@ func (disk *failStopFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &failStopFile{File: directory, disk: disk}, nil
+	return &failStopFile{File: directory, disk: disk, state: &fileState{}}, nil
 }
 
 func (disk *failStopFS) Rename(oldName, newName string) error {
 	disk.files.removePath(oldName)
-	defer disk.files.addPath(newName)
+	defer disk.files.addPath(newName, &fileState{})
 	return disk.runWrite(func() error { return disk.FS.Rename(oldName, newName) })
 }
 
@@ -107,7 +107,7 @@ func (disk *failStopFS) Rename(oldName, newName string) error {
 func (disk *failStopFS) Link(oldName, newName string) (err error) {
 	_ = disk.runWrite(func() error {
 		if err = disk.FS.Link(oldName, newName); err == nil {
-			disk.files.addPath(newName)
+			disk.files.addPath(newName, &fileState{})
 		}
 		return nil
 	})
@@ -132,14 +132,12 @@ func (disk *failStopFS) Unwrap() vfs.FS { return disk.FS }
 
 type failStopFile struct {
 	vfs.File
-	disk *failStopFS
+	disk  *failStopFS
+	state *fileState
 }
 
 func (file *failStopFile) Write(data []byte) (int, error) {
-	return len(data), file.disk.runWrite(func() error {
-		_, err := file.File.Write(data)
-		return err
-	})
+	return len(data), file.disk.runWrite(func() error { return file.state.writeFile(file.File, data) })
 }
 
 func (file *failStopFile) WriteAt(data []byte, offset int64) (int, error) {
@@ -166,5 +164,6 @@ func (file *failStopFile) Close() error {
 	if err := file.File.Close(); err != nil {
 		file.disk.recordError(err)
 	}
+	file.state.recordClose()
 	return nil
 }

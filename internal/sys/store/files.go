@@ -14,22 +14,22 @@ import (
 
 const pebbleMarkerPrefix = "marker."
 
-// fileSet holds the names that must exist in a database's directory. A write to an open file succeeds
-// after another process has deleted it, so only the directory shows that the data is lost.
+// fileSet holds the files that must exist in a database's directory. A write to an open file succeeds
+// after another process has deleted or truncated it, so only the directory and the content show that the data is lost.
 type fileSet struct {
 	directory string
 	// existingNames is what the directory held before the database was opened. It is empty if that is unknown.
-	existingNames map[string]struct{}
+	existingNames map[string]*fileState
 	// A name is added after its creation and removed before its deletion, on any goroutine.
 	mutex sync.Mutex
-	names map[string]struct{}
+	names map[string]*fileState
 }
 
-func (files *fileSet) addPath(path string) {
+func (files *fileSet) addPath(path string, state *fileState) {
 	if filepath.Dir(path) == files.directory {
 		files.mutex.Lock()
 		defer files.mutex.Unlock()
-		files.names[filepath.Base(path)] = struct{}{}
+		files.names[filepath.Base(path)] = state
 	}
 }
 
@@ -46,7 +46,7 @@ func (files *fileSet) addExisting(disk vfs.FS) {
 	// A new database has no directory, and Pebble reports any other error.
 	names, _ := disk.List(files.directory)
 	for _, name := range names {
-		files.names[name] = struct{}{}
+		files.names[name] = &fileState{}
 	}
 	files.existingNames = maps.Clone(files.names)
 }
@@ -68,23 +68,30 @@ func (files *fileSet) removeUnreferenced(disk vfs.FS) {
 	}
 }
 
-// checkLastSeen returns an error if another process has deleted or moved a file.
-func (files *fileSet) checkLastSeen(disk vfs.FS) error {
+// checkLastSeen returns an error if another process has deleted, moved or changed a file. isWhole is that of fileState.checkFile.
+func (files *fileSet) checkLastSeen(disk vfs.FS, isWhole bool) error {
 	files.mutex.Lock()
-	expected := slices.Collect(maps.Keys(files.names))
+	expected := maps.Clone(files.names)
 	files.mutex.Unlock()
 	listed, err := disk.List(files.directory)
 	if err != nil {
 		return err
 	}
 	slices.Sort(listed)
-	files.mutex.Lock()
-	defer files.mutex.Unlock()
-	for _, name := range expected {
-		_, isListed := slices.BinarySearch(listed, name)
-		if _, isExpected := files.names[name]; isExpected && !isListed {
-			return fmt.Errorf("%s has been deleted or moved", filepath.Join(files.directory, name))
+	for name, state := range expected {
+		path := filepath.Join(files.directory, name)
+		if _, isListed := slices.BinarySearch(listed, name); !isListed {
+			err = fmt.Errorf("%s has been deleted or moved", path)
+		} else if name != lockFileName {
+			err = state.checkFile(disk, path, isWhole)
 		}
+		files.mutex.Lock()
+		isExpected := files.names[name] == state
+		files.mutex.Unlock()
+		if err != nil && isExpected {
+			return err
+		}
+		err = nil
 	}
 	return nil
 }

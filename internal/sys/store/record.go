@@ -21,10 +21,10 @@ const (
 	// bindingPrefix: VNI (4), IP (16) -> MAC (6), sequence (8), rack (4), withdrawn at (4), router flag (1).
 	bindingPrefix = 'b'
 	// metadataPrefix: commit number (8) -> saved at (8), verified at (8), horizon (8).
-	// Commit n deletes the key of commit n-1, so a store that lost commits from the middle of its
+	// Each commit deletes the key of the one before, so a store that lost commits from the middle of its
 	// history, such as one of two write-ahead logs, has more than one.
 	metadataPrefix = 'm'
-	// originPrefix is the whole key of an empty value that only commit 1 writes. It exposes the
+	// originPrefix is the whole key of an empty value that only the first commit writes. It exposes the
 	// loss of commits from the start of the history.
 	originPrefix = 'o'
 	// networkPrefix: a vrf.Key -> its whole vrf.Record.

@@ -1,6 +1,6 @@
 // Package store keeps a reflector's addresses on disk, in Pebble.
 //
-// A data directory holds LOCK, the database in format-2/, and the last corrupt database in corrupt/.
+// A data directory holds LOCK, the database in format-2/, the empty file format-03, and the last corrupt database in corrupt/.
 // Open returns exactly the state after the last reported commit or a later one, or else an empty state.
 package store
 
@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -44,7 +45,9 @@ var (
 	ErrCorrupt = errors.New("store is corrupt")
 	// ErrNewerFormat means that a later release wrote the data directory.
 	ErrNewerFormat = errors.New("store has a newer format")
-	errClosed      = errors.New("store is closed")
+	// ErrStalled means that the disk has not completed an operation in time.
+	ErrStalled = errors.New("the disk does not respond")
+	errClosed  = errors.New("store is closed")
 )
 
 // Options configures a Store.
@@ -108,6 +111,12 @@ type Store struct {
 	segments segmentSet
 	// commitNumber is that of the last commit that was restored or reported as durable.
 	commitNumber uint64
+	// metadata is that of commitNumber, and failedMetadata that of each later commit that has failed, and may be on the disk.
+	metadata       node.StoreMetadata
+	failedMetadata []node.StoreMetadata
+	// firstNumber is that of the first commit of a new database. It exceeds those of each database that was lost.
+	// lastNumber is the highest that was restored or attempted.
+	firstNumber, lastNumber uint64
 	// corruption is set from the loss of committed data until a batch with Clear replaces the database.
 	corruption error
 	// isUnreadable means that a read has failed with EIO in the last attempt to open the database.
@@ -242,6 +251,7 @@ func (store *Store) readDatabase(deliver func(part Contents)) error {
 		return err
 	}
 	store.commitNumber, store.compactor.versionCounts, store.segments = db.commitNumber, summary.versionCounts, summary.segments
+	store.metadata, store.lastNumber = db.metadata, db.commitNumber
 	return db.close()
 }
 
@@ -267,13 +277,49 @@ func (store *Store) Commit(batch *node.StoreBatch) {
 	store.commits <- batch
 }
 
-// Close waits for the commit that is being written and releases the directory. A commit that has
+// Close waits for the commit that is being written, unless that stalls, and releases the directory. A commit that has
 // not started may be dropped without a result.
 func (store *Store) Close() error {
-	if close(store.stop); store.stopped != nil {
-		<-store.stopped
+	close(store.stop)
+	result := make(chan error, 1)
+	go func() {
+		if store.stopped != nil {
+			<-store.stopped
+		}
+		result <- errors.Join(store.closeDatabase(), store.unlockDirectory())
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(defaultStallTimeout):
+		return fmt.Errorf("close %s: %w", store.directory, ErrStalled)
 	}
-	return errors.Join(store.closeDatabase(), store.unlockDirectory())
+}
+
+// CheckRestart returns ErrStalled if the process could not end, or else why the next one could not start on this directory.
+func (store *Store) CheckRestart() error {
+	result, timeout := make(chan error, 1), time.After(store.options.stallTimeout/2)
+	task := func() {
+		err := errors.Join(store.unlockDirectory(), store.lockDirectory())
+		if err == nil {
+			// The next process starts although a write fails, and sets a corrupt database aside.
+			if openErr := store.ensureOpen(); store.isUnreadable {
+				err = openErr
+			}
+			store.reportLoss()
+		}
+		result <- err
+	}
+	for tasks := store.tasks; ; {
+		select {
+		case tasks <- task:
+			tasks = nil
+		case err := <-result:
+			return err
+		case <-timeout:
+			return ErrStalled
+		}
+	}
 }
 
 func (store *Store) serveRequests() {
@@ -314,7 +360,7 @@ func (store *Store) serveRequests() {
 func (store *Store) checkDatabase() {
 	if store.db != nil {
 		// ensureOpen acts on the error.
-		_ = store.db.checkFiles()
+		_ = store.db.checkContents(true)
 	}
 	err := store.ensureOpen()
 	if err != nil && store.GetFailure() == nil {
@@ -373,11 +419,17 @@ func (store *Store) openForCommits() error {
 			return err
 		}
 	}
+	if err := createGuardFile(store.options.FS, store.directory); err != nil {
+		return fmt.Errorf("%w: %w", errWriteFailed, err)
+	}
 	if err := store.renameFormat1(); err != nil {
 		return err
 	}
 	db, err := openDatabase(store.databasePath, store.options, false, store.commitNumber)
 	if err != nil {
+		return err
+	}
+	if err := db.closeAfterError(store.checkLastCommit(db)); err != nil {
 		return err
 	}
 	if segments == nil || db.commitNumber != store.commitNumber {
@@ -394,20 +446,39 @@ func (store *Store) openForCommits() error {
 	return nil
 }
 
+// checkLastCommit returns an error unless db ends with a commit that this process has restored or written. A disk that returns
+// after a repair, or is mounted late, has another history.
+func (store *Store) checkLastCommit(db *database) error {
+	isSame := func(metadata node.StoreMetadata) bool {
+		return metadata.SavedAt == db.metadata.SavedAt && metadata.Retention == db.metadata.Retention
+	}
+	if db.commitNumber == store.commitNumber && isSame(store.metadata) ||
+		db.commitNumber >= max(store.commitNumber+1, store.firstNumber) && db.commitNumber <= store.lastNumber && slices.ContainsFunc(store.failedMetadata, isSame) {
+		return nil
+	}
+	return fmt.Errorf("its last commit, number %d, is not the last of this process", db.commitNumber)
+}
+
 func (store *Store) writeBatch(batch *node.StoreBatch) error {
 	if store.corruption != nil && batch.Clear {
 		if err := store.quarantineDatabase(); err != nil {
 			return err
 		}
 		store.options.Logger.Error("replacing the store", "error", store.corruption, "moved_to", filepath.Join(store.directory, corruptDirectory))
-		store.corruption, store.commitNumber = nil, 0
+		store.corruption, store.commitNumber, store.metadata = nil, 0, node.StoreMetadata{}
+		store.firstNumber = store.lastNumber + 1
 	}
 	if err := store.ensureOpen(); err != nil {
 		return err
 	}
-	if err := store.db.writeBatch(batch); err != nil {
+	number := max(store.db.commitNumber+1, store.firstNumber)
+	store.lastNumber = max(store.lastNumber, number)
+	if err := store.db.writeBatch(batch, number); err != nil {
+		if !slices.Contains(store.failedMetadata, batch.Metadata) {
+			store.failedMetadata = append(store.failedMetadata, batch.Metadata)
+		}
 		return err
 	}
-	store.commitNumber = store.db.commitNumber
+	store.commitNumber, store.metadata, store.failedMetadata = number, batch.Metadata, nil
 	return nil
 }

@@ -15,8 +15,8 @@ import (
 // segmentSet holds the tenant segments that have a key in the database.
 type segmentSet map[fabric.VNI]struct{}
 
-// writeBatch returns nil only after batch is durable, in files that the next start will find.
-func (db *database) writeBatch(batch *node.StoreBatch) error {
+// writeBatch returns nil only after batch is durable, in files that the next start will find. number exceeds db.commitNumber.
+func (db *database) writeBatch(batch *node.StoreBatch, number uint64) error {
 	changeCount := len(batch.Addresses) + len(batch.Deleted)
 	writes := db.pebble.NewBatchWithSize(changeCount * changeSize * 5 / 4)
 	defer writes.Close()
@@ -44,11 +44,11 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 		_ = writes.Set([]byte{originPrefix}, nil, nil)
 	}
 	_ = writes.Delete(encodeMetadataKey(db.commitNumber), nil)
-	_ = writes.Set(encodeMetadataKey(db.commitNumber+1), encodeMetadataValue(batch.Metadata), nil)
+	_ = writes.Set(encodeMetadataKey(number), encodeMetadataValue(batch.Metadata), nil)
 
 	err := writes.Commit(pebble.Sync)
 	if err == nil {
-		err = db.marker.recordCommit(db.commitNumber + 1)
+		err = db.marker.recordCommit(number)
 	}
 	if err != nil {
 		db.disk.recordError(err)
@@ -56,7 +56,7 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 	if err := db.checkFiles(); err != nil {
 		return err
 	}
-	db.commitNumber++
+	db.commitNumber = number
 	const metadataVersionCount = 2
 	db.compactor.recordCommit(db.pebble, changeCount+len(batch.Bindings)+len(batch.DeletedBindings)+metadataVersionCount, batch.LiveCount)
 	return nil
