@@ -181,6 +181,8 @@ func TestUpgradeFromPreviousRelease(t *testing.T) {
 	u.waitUntilSettled()
 	u.expectTraffic("refused restarts", failoverLimit)
 
+	u.expectCommand("deploy check-halves rr-1 leaf-1 leaf-3 --admin run", 1, "rack 3 has no working link in the first half")
+	u.expectCommand("deploy check-halves rr-1 leaf-1 leaf-3 leaf-5 --admin run", 0, "")
 	u.runOnNodes("drain", firstHalf...)
 	u.upgradeUnits("switch", firstHalf...)
 	u.expectTraffic("step 2, first half of the switches", failoverLimit)

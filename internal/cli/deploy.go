@@ -21,7 +21,7 @@ func newDeployCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    result.ShowHelp,
 	}
-	command.AddCommand(newDeployRenderCommand(), operatorcmd.NewReadyCommand())
+	command.AddCommand(newDeployRenderCommand(), operatorcmd.NewReadyCommand(), operatorcmd.NewCheckHalvesCommand())
 	return command
 }
 
