@@ -75,6 +75,8 @@ type NetworkFilter struct {
 	Network string `json:"network,omitempty"`
 	// VNI is the L3 VNI, or that of a subnet.
 	VNI fabric.VNI `json:"vni,omitempty"`
+	// HasConflict selects the networks with an L3 VNI or a subnet that a conflict keeps from being routed.
+	HasConflict bool `json:"conflict,omitempty"`
 	// Limit bounds the length of the result, unless it is zero.
 	Limit int `json:"limit,omitempty"`
 }

@@ -691,3 +691,95 @@
   new: "\tvar addresses packet.AddressPair\nfor tenant := range r.Tenants.All() { if _, rack := tenant.ResolveIP(destination.As16()); rack != fabric.NoRack { q.network = r.findNetwork(origin{vni: tenant.VNI()}) } }\n"
   scenario: internal/lab/sim/testdata/packets-for-other-networks.yaml
   violation: tenant_leaks
+
+# The vote on network calls
+- name: lower-ballot-is-promised
+  file: internal/replication/voting/acceptor.go
+  old: "order < 0 || order == 0 &&"
+  new: "order < 0 && request.Kind == KindAccept || order == 0 &&"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: lower-ballot-is-accepted
+  file: internal/replication/voting/acceptor.go
+  old: "order < 0 || order == 0 &&"
+  new: "order <= 0 &&"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: ballot-is-promised-twice
+  file: internal/replication/voting/acceptor.go
+  old: "order < 0 || order == 0 && request.Kind == KindPrepare"
+  new: "order < 0"
+  test: internal/replication/voting TestBallotIsPromisedOnce
+- name: vote-precedes-its-commit
+  file: internal/replication/voting/member.go
+  old: "if unsent.position != 0 &&"
+  new: "if unsent.Kind == KindState &&"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: member-set-is-shown-before-its-commit
+  file: internal/replication/voting/member.go
+  old: "if unsent.position != 0 &&"
+  new: "if unsent.position != 0 && unsent.Kind != KindState &&"
+  test: internal/replication/voting TestStateIsShownAfterItsCommitAndInItsSession
+- name: empty-disk-votes-at-once
+  file: internal/replication/voting/acceptor.go
+  old: "state.Members) && member.canVote()"
+  new: "state.Members)"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: vote-in-another-member-set
+  file: internal/replication/voting/acceptor.go
+  old: "request != nil && slices.Equal(request.Members, state.Members)"
+  new: "request != nil"
+  test: internal/replication/voting TestNoVoteInAnotherMemberSet
+- name: state-is-shown-to-another-member-set
+  file: internal/replication/voting/acceptor.go
+  old: "p.isQueryDue && slices.Equal(query.Members, state.Members)"
+  new: "p.isQueryDue"
+  test: internal/replication/voting TestNoVoteInAnotherMemberSet
+- name: state-of-an-earlier-query-counts
+  file: internal/replication/voting/acceptor.go
+  old: "state.IsVoter || message.Ballot.Number != member.queryNumber"
+  new: "state.IsVoter"
+  test: internal/replication/voting TestStateOfAnEarlierQueryIsIgnored
+- name: quorum-confirms-the-member-set
+  file: internal/replication/voting/acceptor.go
+  old: "len(member.ListUnconfirmed()) == 0"
+  new: "2*len(member.ListUnconfirmed()) < len(state.Members)"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: new-voter-ignores-promises
+  file: internal/replication/voting/acceptor.go
+  old: "true, getHigherBallot(state.Promised, message.Known)"
+  new: "true, state.Promised"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: new-voter-ignores-proposals
+  file: internal/replication/voting/acceptor.go
+  old: "if message.Proposal.Ballot.Compare(state.Accepted.Ballot) > 0 {"
+  new: "if false {"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: voter-stays-in-a-new-member-set
+  file: internal/replication/voting/member.go
+  old: "member.state.Members, member.state.IsVoter = members, false"
+  new: "member.state.Members = members"
+  test: internal/replication/voting TestNoVoteInAnotherMemberSet
+- name: answer-outlives-its-session
+  file: internal/replication/voting/member.go
+  old: "p.query, p.isQueryDue, p.request, p.outbox = nil, false, nil, nil"
+  new: "p.query, p.isQueryDue, p.request = nil, false, nil"
+  test: internal/replication/voting TestStateIsShownAfterItsCommitAndInItsSession
+- name: either-half-is-a-quorum
+  file: internal/replication/voting/member.go
+  old: "count > 1 && isIncluded(members[0])"
+  new: "count > 1"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: proposer-adopts-nothing
+  file: internal/replication/voting/proposer.go
+  old: "if vote.Proposal.Ballot.Compare(round.adopted.Ballot) > 0 {"
+  new: "if false {"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: vote-of-an-earlier-round-counts
+  file: internal/replication/voting/proposer.go
+  old: "round == nil || vote.Ballot != round.request.Ballot"
+  new: "round == nil"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable
+- name: batch-is-planned-twice
+  file: internal/replication/voting/proposer.go
+  old: "if !isPlanned && len(requests)"
+  new: "if _ = isPlanned; len(requests)"
+  test: internal/replication/voting TestRandomSchedulesAreLinearizable

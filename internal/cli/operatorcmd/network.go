@@ -1,10 +1,12 @@
 package operatorcmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -168,11 +170,21 @@ func newListNetworksCommand(options *queryOptions) *cobra.Command {
 		return runQuery(command, nodes, targets, client.Bind(api.ListNetworks, filter), func(answers []nodeAnswer[[]api.Network]) error {
 			rows := make([]nodeAnswer[[][]field], len(answers))
 			for index, answer := range answers {
-				reportTruncation(command, len(answer.Result), filter.Limit)
 				rows[index] = nodeAnswer[[][]field]{Node: answer.Node, Result: formatNetworks(answer.Result)}
 			}
 			return writeTable(command.OutOrStdout(), groupRows(rows, func(row []field) []field { return row }, len(targets) > 1))
-		}, func(answers []nodeAnswer[[]api.Network]) error { return checkNetworks(answers, filter) })
+		}, func(answers []nodeAnswer[[]api.Network]) error {
+			isTruncated := func(answer nodeAnswer[[]api.Network]) bool {
+				return filter.Limit > 0 && len(answer.Result) == filter.Limit
+			}
+			if !slices.ContainsFunc(answers, isTruncated) {
+				return checkNetworks(answers, filter)
+			}
+			reportTruncation(command, filter.Limit, filter.Limit)
+			conflictFilter := api.NetworkFilter{Network: filter.Network, VNI: filter.VNI, HasConflict: true, Limit: 1}
+			conflicting, err := operator.AskNodes(command.Context(), nodes, targets, client.Bind(api.ListNetworks, conflictFilter))
+			return cmp.Or(checkNetworks(append(conflicting, answers...), filter), err)
+		})
 	})
 	command.Flags().Uint32Var((*uint32)(&filter.VNI), "vni", 0, "only the networks with this subnet or L3 VNI `number`")
 	command.Flags().IntVar(&filter.Limit, "limit", 1000, "list at most `N` networks, or all with 0")

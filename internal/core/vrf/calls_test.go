@@ -98,3 +98,18 @@ func TestCallIsValidatedWithoutTable(t *testing.T) {
 		}
 	}
 }
+
+func TestConflictFilterFindsNetworksBeyondTheLimit(t *testing.T) {
+	table := mergeRecords(newCalledTable(t), &Record{Key: GetNetworkKey(9), Sequence: 1, Value: &Network{Name: "yellow", VNI: 9002}})
+	for filter, expected := range map[api.NetworkFilter][]string{
+		{HasConflict: true, Limit: 1}: {"red"}, {HasConflict: true, VNI: 9002}: {"red", "yellow"}, {HasConflict: true, Network: "blue"}: nil,
+	} {
+		var names []string
+		for _, network := range table.DescribeNetworks(filter) {
+			names = append(names, network.Name)
+		}
+		if !slices.Equal(names, expected) {
+			t.Errorf("%+v selects %v, expected %v", filter, names, expected)
+		}
+	}
+}

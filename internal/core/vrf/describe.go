@@ -56,6 +56,8 @@ func (table *Table) listNamed(name string) (ids []NetworkID) {
 // without a declaration or an external route.
 func (table *Table) selectNetworks(filter api.NetworkFilter, hasRoutes bool) (ids []NetworkID) {
 	switch {
+	case filter.HasConflict:
+		ids = table.listConflicting(filter)
 	case filter.VNI != 0:
 		named := table.listNamed(filter.Network)
 		ids = slices.DeleteFunc(table.ListClaimants(filter.VNI), func(id NetworkID) bool { return filter.Network != "" && !slices.Contains(named, id) })
@@ -77,6 +79,18 @@ func (table *Table) selectNetworks(filter api.NetworkFilter, hasRoutes bool) (id
 		return cmp.Or(cmp.Compare(table.GetNetwork(left).Name, table.GetNetwork(right).Name), cmp.Compare(left, right))
 	})
 	return slices.Compact(ids)
+}
+
+// listConflicting returns the networks that are in a conflict and match the other fields of filter, some repeatedly.
+func (table *Table) listConflicting(filter api.NetworkFilter) (ids []NetworkID) {
+	table.countConflicts()
+	for vni := range table.conflicts {
+		ids = append(ids, table.ListClaimants(vni)...)
+	}
+	if filter.HasConflict = false; filter.Network == "" && filter.VNI == 0 {
+		return ids
+	}
+	return slices.DeleteFunc(table.selectNetworks(filter, false), func(id NetworkID) bool { return !slices.Contains(ids, id) })
 }
 
 // selectFirst returns the lowest limit names in ascending order, or all if limit is zero. It sorts little more than those.
