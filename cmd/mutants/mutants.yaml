@@ -108,7 +108,7 @@
 # Durability. Excuse 1 must not cover these.
 - name: acknowledgement-precedes-the-commit
   file: internal/replication/durability/writer.go
-  old: "return max(position, w.rewriteEnd) <= w.stored"
+  old: "return !w.isUnsynced && max(position, w.rewriteEnd) <= w.stored"
   new: "return true"
   violation: lost_addresses
   scenario: internal/lab/sim/testdata/power-loss.yaml
