@@ -19,8 +19,8 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A silent move of a declared IP | `forwarding/silent_move_of_declared_ip_gets_former_owner` | [the fix ends the answers from the table](silent-ip-moves.md#declared-ips) |
 | Wrong answers in dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
-| [A copy follows its original](blackbox-on-a-saturated-host.md#a-copy-followed-its-original) | `TestKnownReversionOfCopyToThePathOfItsOriginal` in `internal/edge` | |
-| [A cut-off ingress drops its copy](bugs/final-campaign.md#a-cut-off-ingress-drops-its-copy) | | only `--focus dense --seed 660003837` shows it, and it was not shrunk |
+| [A copy follows its original](bugs/copy-revisits-switch.md) | `TestKnownReversionOfCopyToThePathOfItsOriginal` in `internal/edge` | |
+| [A cut-off ingress drops its copy](bugs/copy-revisits-switch.md) | | no seed is known for the remainder, in which promises 1 and 5 contradict each other |
 | [A starting switch applies an expiry while it is cut off](bugs/final-campaign.md#a-starting-switch-applies-an-expiry-while-it-is-cut-off) | `starting-switch-applies-expiry-while-cut-off` | |
 
 ## A wait can be long
@@ -73,17 +73,14 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A guest loses frames in its TAP device | `forwarding/full_tap_queue_drops_arp` | |
-| [A migrated guest reads a long-delayed broadcast twice](bugs/migrating-guest-gets-broadcast-twice.md#on-a-saturated-host) | `lifecycle/broadcast_older_than_send_time_arrives_twice` | delays below 34 s: seen only in `test/blackbox` without idle cores |
+| [A migrated guest reads a long-delayed broadcast twice](bugs/migrating-guest-gets-broadcast-twice.md#on-a-saturated-host) | | seen only in `test/blackbox` without idle cores |
 | [A guest reads a broadcast twice after a restart of every node](blackbox-final-check.md#a-broadcast-twice-after-a-restart-of-every-node) | | seen once, in `test/blackbox`; the cause is only read |
-| [A duplicate's reclaim can escape the backoff](feed-interval.md#wrong-guesses) | `TestKnownEscapeOfManagedReclaimsFromBackoff` in `internal/edge`, which has [a candidate fix](review-of-checker-and-tests.md#second-review-the-changes-since-d48af563) | |
-| An idle unmanaged guest after a late abort | `lifecycle/idle_unmanaged_source_is_unreachable_after_late_abort` | |
-| A restart during a paused migration within one rack | `lifecycle/planned_restart_loses_frames_of_paused_guest` | |
+| A crash during a paused migration within one rack | | a design limit: the frames are in memory |
 | A deletion supersedes a destination's guest | | it does not reproduce, so the manual omits it. `lifecycle/deletion_supersedes_destination_guest` has the trigger, and passes. So did six variants, with a restart of either rack process or without `ip` |
 | [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
 | [A QEMU guest stalls after `vm prepare`](bugs/qemu-guest-panics.md#a-stall-without-a-panic) | | `TestQEMUGuestGetsLeaseAndMigrates` failed once, and 88 repetitions did not |
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |
-| [A switch's ARP reply for a paused guest](blackbox-on-a-saturated-host.md#an-arp-reply-is-lost-in-a-pause) | `lifecycle/paused_guest_loses_arp_reply_of_switch` | |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 
 ## Remainders of fixes

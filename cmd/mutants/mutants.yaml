@@ -149,8 +149,8 @@
   test: internal/lab/sim TestLifecycleModelWithSavedSeeds/7305439
 - name: copy-takes-tunnel-of-its-original
   file: internal/edge/forwarding/migration.go
-  old: " || retained.Rack == target"
-  new: " || false"
+  old: "retained.IsRedirected = true"
+  new: "retained.IsRedirected = false"
   test: internal/edge TestCopyIsNotTunneledToTheRackOfItsOriginal
 - name: relayed-answer-outlasts-direct-one
   file: internal/edge/paths/search.go

@@ -19,7 +19,7 @@ const (
 	maxLongPolls = 16384
 	// maxSlowConnections bounds, per listener, the further connections whose client has kept the server waiting for evictionDelay.
 	// In a burst, a client that makes many handshakes at once is that slow.
-	maxSlowConnections = 4096
+	maxSlowConnections   = 4096
 	evictionDelay        = 250 * time.Millisecond
 	evictionPollInterval = 10 * time.Millisecond
 )

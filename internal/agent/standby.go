@@ -45,20 +45,34 @@ type standby struct {
 	paused     *pausedPort
 }
 
+// PausedFrames is the state of a pause within a rack, which a planned restart passes on.
+type PausedFrames struct {
+	Name   api.VMName `json:"name"`
+	EndsAt time.Time  `json:"ends_at"`
+	Frames [][]byte   `json:"frames"`
+}
+
+func (state *PausedFrames) writeFrames(device rack.Port) {
+	for _, frame := range state.Frames {
+		// A port that is down drops them.
+		_ = device.WriteFrame(frame)
+	}
+}
+
 // pausedPort is a rack.Port that queues unicast frames for the standby.
 type pausedPort struct {
 	source rack.Port
-	frames [][]byte
+	PausedFrames
 }
 
 func (port *pausedPort) WriteFrame(frame []byte) error {
 	if packet.GetDestination(frame).IsMulticast() {
 		return port.source.WriteFrame(frame)
 	}
-	if len(port.frames) == maxHeldFrames {
+	if len(port.Frames) == maxHeldFrames {
 		return errPauseQueueFull
 	}
-	port.frames = append(port.frames, slices.Clone(frame))
+	port.Frames = append(port.Frames, slices.Clone(frame))
 	return nil
 }
 
@@ -187,10 +201,7 @@ func (migrator LocalMigrator) switchDevice(attached *attachment) error {
 func (migrator LocalMigrator) resumePort(name api.VMName, ended *standby, device rack.Port) {
 	migrator.agent.host.ReplacePort(name.Rack, name.GetKey(), device)
 	if ended.paused != nil {
-		for _, frame := range ended.paused.frames {
-			// A port that is down drops them.
-			_ = device.WriteFrame(frame)
-		}
+		ended.paused.writeFrames(device)
 	}
 	ended.paused = nil
 }
@@ -201,20 +212,48 @@ func (migrator LocalMigrator) pausePort(name api.VMName) (hasStandby bool) {
 	if attached == nil || attached.standby == nil || attached.watched == nil {
 		return false
 	}
-	if target := attached.standby; target.paused == nil {
-		paused := &pausedPort{source: attached.watched}
-		target.paused = paused
-		migrator.agent.host.ReplacePort(name.Rack, name.GetKey(), paused)
-		time.AfterFunc(packet.MaxDowntime, func() {
-			// It fails only while the process stops.
-			_ = migrator.agent.loop.Do(func(fabric.Instant) {
-				if target.paused == paused && attached.watched != nil {
-					migrator.resumePort(name, target, paused.source)
-				}
-			})
-		})
+	if attached.standby.paused == nil {
+		migrator.startPause(attached, PausedFrames{Name: name, EndsAt: time.Now().Add(packet.MaxDowntime)})
 	}
 	return true
+}
+
+// startPause runs on the loop, or before it. attached must have a standby, and a watched device.
+func (migrator LocalMigrator) startPause(attached *attachment, state PausedFrames) {
+	name, target, paused := state.Name, attached.standby, &pausedPort{source: attached.watched, PausedFrames: state}
+	target.paused = paused
+	migrator.agent.host.ReplacePort(name.Rack, name.GetKey(), paused)
+	time.AfterFunc(min(time.Until(state.EndsAt), packet.MaxDowntime), func() {
+		// It fails only while the process stops.
+		_ = migrator.agent.loop.Do(func(fabric.Instant) {
+			if target.paused == paused && attached.watched != nil {
+				migrator.resumePort(name, target, paused.source)
+			}
+		})
+	})
+}
+
+// ExportPauses follows the loop. It returns the argument of ResumePauses in the next process.
+func (migrator LocalMigrator) ExportPauses() (pauses []PausedFrames) {
+	for _, attached := range migrator.agent.attachments {
+		if attached.standby != nil && attached.standby.paused != nil {
+			pauses = append(pauses, attached.standby.paused.PausedFrames)
+		}
+	}
+	return pauses
+}
+
+// ResumePauses follows Start, and precedes the loop. A migration that has ended meanwhile gives its frames to the remaining device.
+func (migrator LocalMigrator) ResumePauses(pauses []PausedFrames) {
+	for _, state := range pauses {
+		switch attached := migrator.agent.attachments[state.Name]; {
+		case attached == nil || attached.watched == nil:
+		case attached.standby != nil:
+			migrator.startPause(attached, state)
+		default:
+			state.writeFrames(attached.watched)
+		}
+	}
 }
 
 // cancelStandby needs the VM's lock. attached may be nil, or lack a standby.

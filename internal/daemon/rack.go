@@ -54,6 +54,8 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 	return process.runMachine(ctx, machine, inputs)
 }
 
+const pauseStateName = "pauses"
+
 // startAgent precedes the loop, and stop follows it.
 func (process *process) startAgent(host *rack.Host, settings config.RackHost) (stop func(), err error) {
 	vmAgent, err := agent.Start(agent.Options{
@@ -63,6 +65,8 @@ func (process *process) startAgent(host *rack.Host, settings config.RackHost) (s
 		return nil, err
 	}
 	process.handleRackQueries(host, vmAgent.IsDiskFailing)
+	pauses, _ := inherit.TakeState[[]agent.PausedFrames](pauseStateName)
+	vmAgent.Local.ResumePauses(pauses)
 	vmAgent.RegisterHandlers(process.admin)
 	reloader := handleReload(process, settings, config.LoadRackHost, vmAgent.Reconfigure)
 	reloader.observeInstall, reloader.checkSuccessor = vmAgent.MarkUnlisted, vmAgent.CheckSuccessor
@@ -72,6 +76,9 @@ func (process *process) startAgent(host *rack.Host, settings config.RackHost) (s
 		// If the loop has not started, this ends the calls that wait for it.
 		process.driver.Release()
 		vmAgent.Close()
+		if err := inherit.OfferState(pauseStateName, vmAgent.Local.ExportPauses()); err != nil {
+			process.environment.Logger.Warn("cannot pass on the frames of paused VMs", "error", err)
+		}
 	}, nil
 }
 

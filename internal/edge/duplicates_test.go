@@ -40,19 +40,12 @@ func (f *fixture) reclaimManagedAddress(t *testing.T, announcementDelay time.Dur
 	}
 }
 
-func TestManagedReclaimsAfterProbesCountAsDuplicate(t *testing.T) {
-	f := newConvergedFixture(t)
-	f.reclaimManagedAddress(t, settleTime/2)
-	if duplicates := f.edge.GetDuplicates(); len(duplicates) != 1 || duplicates[0].ReclaimCount != duplicateReclaimCount {
-		t.Errorf("the duplicates are %+v, expected one with %d reclaims", duplicates, duplicateReclaimCount)
-	}
-}
-
-// This is an expected failure: rejectAnnouncement counts no conflict in the inquiry round, so no backoff starts.
-func TestKnownEscapeOfManagedReclaimsFromBackoff(t *testing.T) {
-	f := newConvergedFixture(t)
-	f.reclaimManagedAddress(t, 0)
-	if duplicates := f.edge.GetDuplicates(); len(duplicates) != 0 {
-		t.Errorf("the duplicates are %+v, so the bug is fixed: require them here, and remove its entry from docs/known-issues.md", duplicates)
+func TestManagedReclaimsCountAsDuplicateDuringInquiryAndAfterProbes(t *testing.T) {
+	for _, delay := range []time.Duration{0, settleTime / 2} {
+		f := newConvergedFixture(t)
+		f.reclaimManagedAddress(t, delay)
+		if duplicates := f.edge.GetDuplicates(); len(duplicates) != 1 || duplicates[0].ReclaimCount != duplicateReclaimCount {
+			t.Errorf("after a delay of %v the duplicates are %+v, expected one with %d reclaims", delay, duplicates, duplicateReclaimCount)
+		}
 	}
 }

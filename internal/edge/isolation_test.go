@@ -82,7 +82,7 @@ func TestTraceHasNoEffect(t *testing.T) {
 			}
 		}
 		for _, rack := range []fabric.RackID{localRack, remoteRack} {
-			f.edge.forwarder.RouteNack(f.Now, packet.CopyID{Switch: self.RouterID, Rack: rack, Number: 1}, localRack+remoteRack-rack, fabric.NoRack)
+			f.edge.forwarder.RouteNack(f.Now, 0, packet.CopyID{Switch: self.RouterID, Rack: rack, Number: 1}, localRack+remoteRack-rack, fabric.NoRack)
 		}
 		f.send(newAddressUpdate(otherMAC, 0, 1))
 		f.RunFor(4 * time.Second)

@@ -65,7 +65,26 @@ func TestCopyIsNotTunneledToTheRackOfItsOriginal(t *testing.T) {
 	}
 }
 
-// This is an expected failure: revertDestination takes the record that the original has followed as the copy's last known path.
+func TestCopyForRackOfItsOriginalTakesAnotherSwitch(t *testing.T) {
+	const unreachableRack, redirectedRack = remoteRack + 100, remoteRack + 101
+	// The second target makes the cut-off switch fall back on its own record.
+	for _, target := range []fabric.RackID{remoteRack, unreachableRack} {
+		f, original := newTwoNextHopFixture(t)
+		f.edge.HandleDisconnect(f.Now, f.reflector.Connection)
+		f.RunFor(5 * time.Second)
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindMigration, Rack: localRack, Target: localRack, Key: remoteAddress.Key}))
+		f.injectDatagram(node.DataChannel, rackHost.Address, original)
+		id := f.listSentPackets(packet.KindUnicast)[0].CopyID
+		hops := f.injectDatagram(node.DataChannel, remoteSwitch.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindNack, Sender: remoteSwitch.RouterID, CopyID: id, Target: target, ExcludedRack: redirectedRack,
+		}))
+		if sent := f.listSentPackets(packet.KindUnicast); len(sent) != 1 || !sent[0].IsRedirected || !slices.Contains(hops, stranger.Address) {
+			t.Errorf("target %d: the switch sent %+v to %v, expected one redirected frame to %v", target, sent, hops, stranger.Address)
+		}
+	}
+}
+
+// This is an expected failure: the only switch of the copy's last known path has had the original.
 func TestKnownReversionOfCopyToThePathOfItsOriginal(t *testing.T) {
 	const unreachableRack, redirectedRack = remoteRack + 100, remoteRack + 101
 	f := newConvergedFixture(t)

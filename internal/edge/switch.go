@@ -138,7 +138,7 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	case p.Kind == packet.KindSettings:
 		s.forwarder.ReceiveLinkSettings(now, l, p)
 	case p.Kind == packet.KindNack:
-		s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
+		s.forwarder.RouteNack(now, p.Sender, p.CopyID, p.Target, p.ExcludedRack)
 	case p.Kind == packet.KindAnnouncements:
 		s.learner.ReceiveAnnouncements(now, l, p)
 	case s.forwarder.IsOversize(p.Frame):
@@ -182,7 +182,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		s.forwarder.ReceiveBroadcast(now, sender, p)
 	case packet.KindNack:
 		if p.CopyID.Switch == s.device.Config.RouterID {
-			s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
+			s.forwarder.RouteNack(now, p.Sender, p.CopyID, p.Target, p.ExcludedRack)
 		}
 	case packet.KindSettings:
 		s.forwarder.DeliverSettings(p)

@@ -1,6 +1,7 @@
 package rack
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type portHandover struct {
 	Key      fabric.Key     `json:"key"`
 	Egress   []queuedEgress `json:"egress,omitempty"`
 	Awaiting []queuedFrame  `json:"awaiting,omitempty"`
+	// MigratedAt is that of attachedPort, if a broadcast from before it can still be dated.
+	MigratedAt fabric.Instant `json:"migrated_at,omitempty"`
 }
 
 // LinkHandover has the BFD session and the token of one link.
@@ -62,7 +65,7 @@ func (host *Host) ExportHandover(now fabric.Instant) Handover {
 	handover := Handover{ExportedAt: now}
 	for index := range host.racks {
 		rack := &host.racks[index]
-		exported := RackHandover{ID: rack.id, FabricTime: rack.holdover.Read(now), Ports: rack.exportQueuedFrames()}
+		exported := RackHandover{ID: rack.id, FabricTime: rack.holdover.Read(now), Ports: rack.exportQueuedFrames(now)}
 		for linkIndex := range rack.links {
 			if link := &rack.links[linkIndex]; link.session.IsUp() {
 				exported.Links = append(exported.Links, LinkHandover{link.peer, link.number, link.session.GetHandover(), link.token.epoch, link.token.clock.Read(now)})
@@ -99,13 +102,16 @@ func (host *Host) ResumeHandover(now fabric.Instant, handover Handover) {
 	}
 }
 
-func (rack *rack) exportQueuedFrames() (ports []portHandover) {
+func (rack *rack) exportQueuedFrames(now fabric.Instant) (ports []portHandover) {
 	for key, port := range rack.ports.byKey {
 		exported := portHandover{Key: key, Egress: port.egress.frames}
 		if arrival := rack.migrations.arrivals[key]; arrival != nil {
 			exported.Awaiting = arrival.queue
 		}
-		if key == port.key && len(exported.Egress)+len(exported.Awaiting) > 0 {
+		if now.Sub(port.migratedAt) < time.Minute {
+			exported.MigratedAt = port.migratedAt
+		}
+		if key == port.key && (len(exported.Egress)+len(exported.Awaiting) > 0 || exported.MigratedAt != 0) {
 			ports = append(ports, exported)
 		}
 	}
@@ -119,6 +125,7 @@ func (bridge *bridge) resumeQueuedFrames(rack *rack, ports []portHandover) {
 		if port == nil {
 			continue
 		}
+		port.migratedAt = cmp.Or(exported.MigratedAt, port.migratedAt)
 		for _, queued := range exported.Egress {
 			bridge.shaper.enqueueFrame(rack.id, port, queued)
 		}

@@ -49,6 +49,17 @@ func (buffer *CopyBuffer) RetainCopy(now fabric.Instant, packet *Packet) uint64 
 	return added.number
 }
 
+// RecordHop sets Visited[0] in the copy of a frame with id, which its switch tunnels to next.
+func (buffer *CopyBuffer) RecordHop(id CopyID, next fabric.RouterID) {
+	retained := buffer.byNumber[id.Number]
+	if id.Rack != fabric.NoRack {
+		retained = buffer.byFirstID[id]
+	}
+	if retained != nil && retained.packet != nil {
+		retained.packet.Visited[0] = next
+	}
+}
+
 // ReleaseCopy removes and returns the copy with number, or nil if there is none.
 func (buffer *CopyBuffer) ReleaseCopy(number uint64) *Packet {
 	return buffer.byNumber[number].release()

@@ -254,6 +254,8 @@ type Packet struct {
 	CopyID CopyID
 	// ExcludedRack marks a released copy. That rack has received the frame already, or is its source.
 	ExcludedRack fabric.RackID
+	// Visited is not encoded. In a released copy it has the first and the last switch to which the original has gone, or zero.
+	Visited [2]fabric.RouterID
 	// Ingress is the switch that received the frame from SourceRack, or that started a path request.
 	Ingress fabric.RouterID
 	// Sender is the switch that sent this datagram.
@@ -565,7 +567,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, kind == KindEchoRequest && flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.LastSeen, packet.IdleQuery = 0, 0, 0, nil, LastSeen{}, IdleQuery{}
-	packet.Target, packet.ExcludedRack, packet.Key, packet.CopyID, packet.Body = 0, 0, fabric.Key{}, CopyID{}, nil
+	packet.Target, packet.ExcludedRack, packet.Key, packet.CopyID, packet.Body, packet.Visited = 0, 0, fabric.Key{}, CopyID{}, nil, [2]fabric.RouterID{}
 	packet.Racks, packet.Announcements, packet.Acks = packet.Racks[:0], packet.Announcements[:0], packet.Acks[:0]
 	return headerSize, nil
 }

@@ -47,7 +47,9 @@ func (f *Forwarder) routeFlood(now fabric.Instant, tenant *tenants.Segment, p *p
 // ReceiveBroadcast is the egress's side. If its own election disagrees with the ingress's, it passes
 // the rack on to its own choice, unless the copy has been redirected or its own view is not current.
 func (f *Forwarder) ReceiveBroadcast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) {
-	f.Observer.ObserveFrame(now, p.Frame)
+	if f.Observer.ObserveFrame(now, p.Frame); f.dropOutdatedBroadcast(now) {
+		return
+	}
 	for _, id := range p.Racks {
 		f.paths.ReportBadLink(now, sender, id, p)
 		rack := f.paths.FindRack(id)

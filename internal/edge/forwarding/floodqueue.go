@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
@@ -19,6 +20,9 @@ const (
 	copyBudget = 64
 	// floodQueueCapacity lets one tenant segment queue four times the default burst of limits.broadcast_rate.
 	floodQueueCapacity = 16384
+	// After maxPause without a run, the input may be so old that its packet.SendTime has wrapped, and a guest that has migrated
+	// would get a broadcast twice. So the switch drops broadcasts for backlogDuration, in which it reads that input.
+	maxPause, backlogDuration = 30 * time.Second, time.Second
 )
 
 // queuedFlood is a broadcast that has not been routed.
@@ -36,14 +40,32 @@ type floodQueue struct {
 	unfinished flood
 	// rackCount is what has been spent of rackBudget.
 	rackCount int
+	// ranAt is the time of the last ContinueFloods, or zero, and backlogUntil the end of the last backlogDuration.
+	ranAt, backlogUntil fabric.Instant
 }
 
 func (queue *floodQueue) hasBudget() bool {
 	return queue.rackCount < rackBudget && len(queue.unfinished.copies) == 0
 }
 
+// dropOutdatedBroadcast reports whether it has dropped a broadcast that arrives now.
+func (f *Forwarder) dropOutdatedBroadcast(now fabric.Instant) bool {
+	isOutdated := f.floods.hasPaused(now) || now < f.floods.backlogUntil
+	if isOutdated {
+		f.Drops[node.DropFloodQueue]++
+	}
+	return isOutdated
+}
+
+func (queue *floodQueue) hasPaused(now fabric.Instant) bool {
+	return queue.ranAt != 0 && now.Sub(queue.ranAt) > maxPause
+}
+
 // FloodFrame sends a frame from a local rack to each other rack of tenant, now or from a later ContinueFloods.
 func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
+	if f.dropOutdatedBroadcast(now) {
+		return
+	}
 	f.Counters.Flooded++
 	header := makeBroadcastHeader(p)
 	if header.SendTime == 0 && !f.Clock.IsProvisional() {
@@ -81,6 +103,10 @@ func (f *Forwarder) startFlood(now fabric.Instant, tenant *tenants.Segment, p *p
 // ContinueFloods renews the budget, continues with the broadcasts that wait, and returns the next deadline.
 func (f *Forwarder) ContinueFloods(now fabric.Instant) fabric.Instant {
 	queue := &f.floods
+	if queue.hasPaused(now) {
+		queue.backlogUntil = now.Add(backlogDuration)
+	}
+	queue.ranAt = now
 	f.tunnelCopies(now, &queue.unfinished, copyBudget)
 	for queue.rackCount = 0; queue.hasBudget() && queue.pending.Count() > 0; {
 		next := queue.pending.Pop()
@@ -91,5 +117,5 @@ func (f *Forwarder) ContinueFloods(now fabric.Instant) fabric.Instant {
 	if queue.rackCount = 0; queue.pending.Count() > 0 || len(queue.unfinished.copies) > 0 {
 		return now
 	}
-	return fabric.Never
+	return now.Add(maxPause / 2)
 }

@@ -150,7 +150,7 @@ func (holder *holdQueue) addHeld(now fabric.Instant, p *packet.Packet, rack fabr
 	holder.rackCounts[key]++
 	holder.packets = append(holder.packets, heldPacket{heldAt: arrivedAt, packet: packet.Packet{
 		Kind: p.Kind, VNI: p.VNI, Rack: rack, SourceRack: p.SourceRack, Ingress: p.Ingress, Sequence: p.Sequence,
-		IsRedirected: p.IsRedirected, ExcludedRack: p.ExcludedRack, CopyID: p.CopyID, SendTime: p.SendTime, Frame: p.Frame,
+		IsRedirected: p.IsRedirected, ExcludedRack: p.ExcludedRack, Visited: p.Visited, CopyID: p.CopyID, SendTime: p.SendTime, Frame: p.Frame,
 	}})
 	return &holder.packets[len(holder.packets)-1].packet
 }

@@ -88,7 +88,7 @@ func (migrations *migrationTable) interceptMigratingFrame(now fabric.Instant, p 
 	case p.ExcludedRack != fabric.NoRack:
 		return false
 	case p.CopyID.Switch != 0 && p.Rack == p.SourceRack:
-		f.RouteNack(now, p.CopyID, p.Rack, p.SourceRack)
+		f.RouteNack(now, 0, p.CopyID, p.Rack, p.SourceRack)
 		return true
 	case p.CopyID.Switch != 0:
 		if p.CopyID.Switch == f.Config.RouterID && p.CopyID.Rack != fabric.NoRack {
@@ -144,8 +144,38 @@ func (migrations *migrationTable) forwardToTarget(now fabric.Instant, p *packet.
 	migrations.forwarder.ForwardUnicast(now, p, now)
 }
 
+// tunnelAroundOriginal sends the released copy p to the rack for which its original was meant, through a switch that has not had
+// the frame and may not pass it on. It reports false if there is none, or if this switch's own link works.
+func (migrations *migrationTable) tunnelAroundOriginal(now fabric.Instant, p *packet.Packet) (isSent bool) {
+	f := migrations.forwarder
+	rack := f.paths.GetOrCreateRack(p.Rack)
+	via := f.paths.SelectUnvisited(rack, p)
+	if via == nil || p.IsRedirected || p.Rack == p.SourceRack || rack.Link.IsGood() {
+		return false
+	}
+	f.Observer.ObserveUnicast(now, p.Frame, p.Rack, via.ID)
+	f.Counters.Tunneled++
+	p.Sender, p.IsRedirected = f.Config.RouterID, true
+	f.SendPacket(node.DataChannel, via.Endpoint, p)
+	return true
+}
+
+// DeliverReply sends the switch's own unicast frame to a VM in the rack of l. During a migration it follows that VM as any other.
+func (f *Forwarder) DeliverReply(now fabric.Instant, l *links.Link, vni fabric.VNI, frame []byte) {
+	reply := packet.Packet{Kind: packet.KindUnicast, VNI: vni, Rack: l.Rack, Ingress: f.Config.RouterID, Frame: frame}
+	if len(f.migrations.byKey) > 0 {
+		if tenant := f.tenants.Find(vni); tenant != nil {
+			_, reply.Sequence = tenant.GetLocation(packet.GetDestination(frame))
+		}
+		// It consumes only a frame from the destination's own rack.
+		f.migrations.interceptMigratingFrame(now, &reply)
+	}
+	f.links.SendFrame(l, &packet.Packet{VNI: vni, CopyID: reply.CopyID, Frame: frame})
+}
+
 // RouteNack passes on that the frame of id has reached no VM, and belongs in target. excluded is packet.Packet.ExcludedRack.
-func (f *Forwarder) RouteNack(now fabric.Instant, id packet.CopyID, target, excluded fabric.RackID) {
+// sender is the other switch that has said so, or zero.
+func (f *Forwarder) RouteNack(now fabric.Instant, sender fabric.RouterID, id packet.CopyID, target, excluded fabric.RackID) {
 	nack := packet.Packet{Kind: packet.KindNack, CopyID: id, Target: target, ExcludedRack: excluded}
 	switch {
 	case id.Switch != f.Config.RouterID:
@@ -159,11 +189,18 @@ func (f *Forwarder) RouteNack(now fabric.Instant, id packet.CopyID, target, excl
 			f.SendPacket(node.DataChannel, l.Address, &nack)
 		}
 	default:
-		if retained := f.migrations.releaseCopy(id); retained != nil {
-			f.Counters.CopiesReleased++
-			// A newer record has redirected the frame, and the VM is returning. A tunnel would lead to a switch that has had it.
-			retained.IsRedirected = retained.IsRedirected || retained.Rack == target
-			f.migrations.forwardToTarget(now, retained, target, excluded)
+		retained := f.migrations.releaseCopy(id)
+		if retained == nil {
+			return
 		}
+		f.Counters.CopiesReleased++
+		if retained.Visited[1], retained.ExcludedRack = sender, excluded; retained.Rack == target {
+			// A newer record has redirected the frame, and the VM is returning. Another tunnel could lead to a switch that has had it.
+			if f.migrations.tunnelAroundOriginal(now, retained) {
+				return
+			}
+			retained.IsRedirected = true
+		}
+		f.migrations.forwardToTarget(now, retained, target, excluded)
 	}
 }

@@ -44,10 +44,10 @@ func (f *Forwarder) ResolveUnicast(now fabric.Instant, sender *paths.Remote, p *
 	case p.CopyID.Switch == 0:
 		return true
 	case f.migrations.isOnlyPathThroughIngress(p):
-		f.RouteNack(now, p.CopyID, p.Rack, p.SourceRack)
+		f.RouteNack(now, 0, p.CopyID, p.Rack, p.SourceRack)
 	case p.IsRedirected && p.Rack != previousRack && p.Rack != p.SourceRack && f.links.Find(p.Rack) == nil:
 		// p may take no further tunnel, but its copy may.
-		f.RouteNack(now, p.CopyID, p.Rack, previousRack)
+		f.RouteNack(now, 0, p.CopyID, p.Rack, previousRack)
 	default:
 		return true
 	}
@@ -108,7 +108,7 @@ func (f *Forwarder) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *rout
 		}
 	case selected.IsRelay:
 		f.Counters.Detours++
-		f.paths.TunnelFrame(now, selected.Via, p)
+		f.tunnelUnicast(now, selected.Via, p)
 	default:
 		f.forwardToMember(now, rack, p, f.paths.SteerFrame(now, rack, p, selected.Via))
 	}
@@ -119,8 +119,15 @@ func (f *Forwarder) forwardToMember(now fabric.Instant, rack *paths.Rack, p *pac
 	if f.Observer.ObserveUnicast(now, p.Frame, p.Rack, via.ID); via == f.paths.GetSelf() {
 		f.links.ForwardToRack(now, rack.Link, p)
 	} else {
-		f.paths.TunnelFrame(now, via, p)
+		f.tunnelUnicast(now, via, p)
 	}
+}
+
+func (f *Forwarder) tunnelUnicast(now fabric.Instant, via *paths.Remote, p *packet.Packet) {
+	if p.CopyID.Switch == f.Config.RouterID {
+		f.migrations.copies.RecordHop(p.CopyID, via.ID)
+	}
+	f.paths.TunnelFrame(now, via, p)
 }
 
 // forwardWithoutPath sends p, for which echoes and path replies show no path, on a last known path.
@@ -137,8 +144,11 @@ func (f *Forwarder) forwardWithoutPath(now fabric.Instant, rack *paths.Rack, p *
 func (f *Forwarder) revertDestination(now fabric.Instant, p *packet.Packet, reason node.DropReason) {
 	if tenant := f.tenants.Find(p.VNI); tenant != nil && f.HasTable && !f.IsOnline {
 		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Location() != fabric.NoRack && record.Rack != p.Rack && record.Rack != p.ExcludedRack {
-			p.Rack, p.Sequence = record.Rack, record.Sequence
-			f.ForwardUnicast(now, p, now)
+			// The original of a released copy has followed the record with p.Sequence.
+			isRackOfOriginal := p.Visited[0] != 0 && record.Sequence == p.Sequence
+			if p.Rack, p.Sequence = record.Rack, record.Sequence; !isRackOfOriginal || !f.migrations.tunnelAroundOriginal(now, p) {
+				f.ForwardUnicast(now, p, now)
+			}
 			return
 		}
 	}

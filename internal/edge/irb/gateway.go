@@ -58,7 +58,7 @@ func (r *Router) AnswerRequest(l *links.Link, p *packet.Packet) (isAnswered bool
 // answerPacket handles an IP packet for an address of the gateway.
 func (r *Router) answerPacket(now fabric.Instant, q *request) {
 	if r.output = packet.AppendEchoReply(r.output[:0], q.frame); len(r.output) > 0 {
-		r.returnOutput(q)
+		r.returnOutput(now, q)
 	} else if _, destination := packet.GetIPAddresses(q.frame); packet.IsUDP(q.frame) {
 		r.sendError(now, q, packet.ICMPPortUnreachable, destination)
 	}
@@ -101,17 +101,17 @@ func (r *Router) sendError(now fabric.Instant, q *request, message packet.ICMPEr
 		if !r.IsTracing {
 			r.errorBuckets[q.network] = remaining
 		}
-		r.returnOutput(q)
+		r.returnOutput(now, q)
 	}
 }
 
 // returnOutput sends r.output to the sender of q.
-func (r *Router) returnOutput(q *request) {
+func (r *Router) returnOutput(now fabric.Instant, q *request) {
 	if q.vtep != nil {
 		packet.SetMACs(r.output, packet.GetSource(q.frame), vrf.GetRouterMAC(r.Config.RouterID))
 		r.Forwarder.SendVXLAN(q.vtep, q.vni, r.output)
 	} else if l := r.Links.Find(q.rack); l != nil {
 		packet.SetMACs(r.output, packet.GetSource(q.frame), q.network.GetTag())
-		r.Links.Deliver(l, q.vni, r.output)
+		r.Forwarder.DeliverReply(now, l, q.vni, r.output)
 	}
 }

@@ -60,7 +60,7 @@ func (neighborCache *NeighborCache) AnswerRequest(now fabric.Instant, l *links.L
 		neighborCache.Counters.ARPAnswered++
 		neighborCache.frame = packet.AppendARPReply(neighborCache.frame[:0], &arp, binding.MAC)
 	}
-	neighborCache.links.Deliver(l, tenant.VNI(), neighborCache.frame)
+	neighborCache.forwarder.DeliverReply(now, l, tenant.VNI(), neighborCache.frame)
 	return true
 }
 

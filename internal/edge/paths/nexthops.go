@@ -48,6 +48,18 @@ func (s *Selector) SelectLastKnown(now fabric.Instant, rack *Rack, p *packet.Pac
 	return best.remote
 }
 
+// SelectUnvisited returns a last known path into rack through a switch that the original of the copy p has not reached, or nil.
+func (s *Selector) SelectUnvisited(rack *Rack, p *packet.Packet) (best *Remote) {
+	for index := range rack.members {
+		m := &rack.members[index]
+		isVisited := m.id == p.Ingress || m.remote == s.topology.self || m.id == p.Visited[0] || m.id == p.Visited[1]
+		if !isVisited && s.isLastKnownPath(m) && !m.remote.Endpoint.IsThirdParty() && (best == nil || m.remote.IsReachable()) {
+			best = m.remote
+		}
+	}
+	return best
+}
+
 // IsLinkLastKnown reports whether this switch's own link is a last known path into rack.
 func (s *Selector) IsLinkLastKnown(rack *Rack) bool {
 	own := rack.findMember(s.topology.self)

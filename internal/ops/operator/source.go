@@ -16,10 +16,11 @@ var errNoServingReflector = errors.New("no reflector is serving; see 'evpn show 
 
 // SelectSource returns a node whose table stands for the fabric's. That is the first serving reflector to
 // answer that has addresses and has sessions with most reflectors. So a paused one costs no timeout,
-// and one that is new or cut off is avoided. Failing that, it is the result of selectBestTable.
+// and one that is new, cut off or has a quarantine is avoided. Failing that, it is the result of selectBestTable.
 func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	return f.selectReflector(ctx, func(status api.Status, candidates []*Node) bool {
-		return status.AddressCount > 0 && hasMajority(status.Reasons, candidates)
+		return status.AddressCount > 0 && hasMajority(status.Reasons, candidates) &&
+			!slices.ContainsFunc(status.Reasons, func(reason api.Reason) bool { return reason.Kind == api.ReasonSegmentQuarantined })
 	})
 }
 
