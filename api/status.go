@@ -125,12 +125,12 @@ const (
 	GetLinks            Operation[Empty, []Link]                     = "/v1/links"
 )
 
-// CheckReadiness returns an error with the node's reasons unless it is serving with a working disk, and with mustSettle also settled.
+// CheckReadiness returns an error with the node's reasons unless it is serving, a reflector with a working disk, and with mustSettle also settled.
 func (status *Status) CheckReadiness(mustSettle bool) error {
 	switch {
 	case !status.IsServing:
 		return fmt.Errorf("the node is not serving: %v", status.Reasons)
-	case slices.Contains(status.Reasons, Reason{Kind: ReasonDiskFailing}):
+	case status.Role != RoleRack && slices.Contains(status.Reasons, Reason{Kind: ReasonDiskFailing}):
 		return fmt.Errorf("the node cannot acknowledge addresses: %v", status.Reasons)
 	case mustSettle && !status.IsSettled:
 		return fmt.Errorf("the node is not settled: %v", status.Reasons)

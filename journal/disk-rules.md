@@ -49,7 +49,7 @@ Recording each start's generation would also find a restored copy of the directo
 ### Costs in availability
 
 A start fails where it used to continue with fewer VMs: with damage at the same frame of both files, or with a torn last frame beside a lost second file.
-A rack process with a failing disk is no longer settled or ready. Calls fail while its file system is unmounted.
+A rack process with a failing disk is no longer settled. It stays ready, because its VMs have their traffic, and a unit's start would wait a minute for that. Calls fail while its file system is unmounted.
 
 ## The reflector's store
 
@@ -70,3 +70,19 @@ Every release refuses a directory with a higher `format-N` entry, and parses `fo
 ## The drain file
 
 A save compares the state with the file, not with a memory of it, so a restart rewrites a deleted or outdated one. A switch gains no periodic check; only a failed save has a timer.
+
+## The quarantine file
+
+On a full disk a crash could not be recorded, so a poisonous record crashed the reflector for ever. A tester (a model) saw that by reading. A reserve of 72 KiB, written at each start, now becomes the list when a new file has no space.
+The write waits for at most 5 s. `TestCrashesAreRecordedOnFullDisk` shows it.
+
+## Costs in time
+
+300 attaches in sequence through the API, with two reflectors on 4 cores of a shared machine and ext4. Three alternating runs each, in ms:
+
+| | attach, median | p99 | until `durable`, median | p99 |
+|---|---|---|---|---|
+| 0.4 | 5.2, 4.9, 5.1 | 6.7, 6.3, 6.2 | 6.1, 5.8, 5.9 | 9.1, 9.9, 10.4 |
+| these rules | 5.2, 5.1, 4.9 | 21.7, 6.3, 6.0 | 6.0, 6.1, 5.6 | 24.1, 8.1, 7.8 |
+
+Neither path has a further sync. The one high p99 did not repeat.

@@ -96,7 +96,11 @@ func openDirectoryStore(settings config.RackHost, path string, mode creationMode
 		return nil, nil, fmt.Errorf("move the VM store to %s: %w", path, err)
 	}
 	if err == nil {
-		writeLocations(released, storeLocation{path: path, mountPoint: directory.GetMountPoint(), version: vmstore.Version{ID: store.GetID(), Generation: contents.Generation}})
+		location := storeLocation{path: path, mountPoint: directory.GetMountPoint(), version: vmstore.Version{ID: store.GetID()}}
+		if previous != nil {
+			location.version = contents.Version
+		}
+		writeLocations(released, location)
 		finishImport(released, path, isNew, logger)
 	}
 	if previous != nil {

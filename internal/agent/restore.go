@@ -16,13 +16,13 @@ import (
 // restorer has the steps of Start, which precede the loop.
 type restorer struct{ *Agent }
 
-// restoreVMs runs before the loop, and deletes from records those that are obsolete or unreadable. One VM that cannot be restored does
+// restoreVMs runs before the loop or on it, and deletes from records those that are obsolete or unreadable. One VM that cannot be restored does
 // not keep the others from working.
 func (agent restorer) restoreVMs(records map[string][]byte) {
 	restoreAndLog := func(name api.VMName, record *decodedRecord) {
 		err := agent.restoreVM(record)
-		if errors.Is(err, errNotConfigured) || errors.Is(err, rack.ErrUnknownRack) {
-			// A later return of the entry, or of the rack, must not continue this location epoch.
+		if errors.Is(err, errNotConfigured) {
+			// A later return of the entry must not continue this location epoch.
 			agent.putRecord(name, nil)
 			delete(records, formatRecordKey(name))
 		}

@@ -48,6 +48,7 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	disk.handleResult = machine.HandleCommit
 	crashes := loadCrashFile(settings.DataDir, logger)
 	machine.SetCrashes(crashes.crashes)
+	go crashes.reserveSpace()
 	defer crashes.recordCrash(machine)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
