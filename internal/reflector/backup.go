@@ -3,12 +3,15 @@ package reflector
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/replication/durability"
 	"bilvane.example/evpn/internal/replication/voting"
 )
+
+// networkReadTimeout is how long a Checkpoint waits for its round while a reflector is out of reach.
+const networkReadTimeout = 4 * time.Second
 
 // Checkpoint brings to this reflector's disk every address that was durable when it was made. Two other
 // reflectors may have acknowledged one that has not even arrived here. Its methods run on the event loop.
@@ -77,11 +80,10 @@ func (c *Checkpoint) CheckStored() (isStored bool, err error) {
 	return r.disk.IsStored(c.position) && r.disk.AreNetworksStored(c.networkPosition), nil
 }
 
-// checkQuorum returns an error if the round of networkRead needs a reflector that is out of reach.
+// checkQuorum returns an error if the round of networkRead needs a reflector that is out of reach. One in reach may need that to vote.
 func (c *Checkpoint) checkQuorum() error {
 	vote := &c.reflector.networks.vote
-	isDisconnected := func(id fabric.RouterID) bool { return slices.Contains(vote.member.ListDisconnected(), id) }
-	if vote.member.HasConnectedQuorum() && !slices.ContainsFunc(vote.member.ListUnconfirmed(), isDisconnected) {
+	if len(vote.member.ListDisconnected()) == 0 || vote.member.HasConnectedQuorum() && vote.advancedAt.Sub(c.startedAt) < networkReadTimeout {
 		return nil
 	}
 	return fmt.Errorf("the store may lack networks: %s", vote.describeObstacle())

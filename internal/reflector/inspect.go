@@ -123,7 +123,7 @@ func (r *Reflector) listReasons() (reasons api.Reasons) {
 		reasons.AddIf(!isConnected[configured.RouterID], api.Reason{Kind: api.ReasonSessionDown, Peer: configured.RouterID})
 	}
 	for _, id := range r.networks.vote.member.ListUnconfirmed() {
-		reasons.AddIf(isConnected[id], api.Reason{Kind: api.ReasonMeshUnconfirmed, Peer: id})
+		reasons.AddIf(id != r.config.RouterID, api.Reason{Kind: api.ReasonMeshUnconfirmed, Peer: id})
 	}
 	for _, configured := range r.config.Switches {
 		reasons.AddIf(!isConnected[configured.RouterID], api.Reason{Kind: api.ReasonSessionDown, Peer: configured.RouterID})

@@ -29,6 +29,7 @@ type networkVote struct {
 	// hasCaughtUp means that the table has had the networks of every connected reflector. An old disk votes no earlier.
 	hasCaughtUp bool
 	isReady     bool
+	advancedAt  fabric.Instant
 	// encoded is the encoding of message, which usually goes to every member.
 	message *voting.Message
 	encoded []byte
@@ -81,7 +82,7 @@ func (r *Reflector) listReflectors() []fabric.RouterID {
 func (vote *networkVote) advance(now fabric.Instant) fabric.Instant {
 	r := vote.reflector
 	vote.hasCaughtUp = r.recovery.isServing && (vote.hasCaughtUp || r.networks.isSynchronized())
-	vote.isReady = vote.hasCaughtUp && !r.disk.IsFailing(now)
+	vote.isReady, vote.advancedAt = vote.hasCaughtUp && !r.disk.IsFailing(now), now
 	deadline := vote.member.Advance(now)
 	vote.message, vote.encoded = nil, nil
 	return deadline
@@ -215,6 +216,8 @@ func (vote *networkVote) describeObstacle() string {
 		return "the reflector's disk is failing"
 	case !member.HasConnectedQuorum():
 		return fmt.Sprintf("a call needs a quorum of the reflectors, and %s is out of reach", describeNodes(member.ListDisconnected()))
+	case len(member.ListUnanswered()) > 0:
+		return fmt.Sprintf("a call needs a quorum of the reflectors, and %s has not voted: see their status", describeNodes(member.ListUnanswered()))
 	}
 	return "no quorum of the reflectors has stored the call"
 }

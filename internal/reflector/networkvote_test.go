@@ -109,3 +109,22 @@ func TestVoteFollowsRelayedRecords(t *testing.T) {
 		t.Error("the promise did not follow a record whose relay was paused")
 	}
 }
+
+func TestBackupNamesTheReflectorsThatDoNotVote(t *testing.T) {
+	otherPeer := peeringtest.NewIdentity(0)
+	f := newReleaseFixture(meshPeer, otherPeer)
+	if reason := (api.Reason{Kind: api.ReasonMeshUnconfirmed, Peer: meshPeer.RouterID}); !slices.Contains(f.reflector.GetStatus(f.Now).Reasons, reason) {
+		t.Errorf("the reasons of a reflector that does not vote lack %+v", reason)
+	}
+	emptied, dead := f.connectVoter(meshPeer), f.connectVoter(otherPeer)
+	emptied.OnMessage = nil
+	f.Disconnect(dead.Peer)
+	checkpoint := f.reflector.StartCheckpoint(f.Now, false, nil)
+	if f.RunFor(networkReadTimeout / 2); checkpoint.checkQuorum() != nil {
+		t.Errorf("the checkpoint has failed before its round has had its time: %v", checkpoint.checkQuorum())
+	}
+	f.RunFor(networkReadTimeout/2 + 100*time.Millisecond)
+	if err := checkpoint.checkQuorum(); err == nil || !strings.Contains(err.Error(), "reflector "+meshPeer.RouterID.String()+" has not voted") {
+		t.Errorf("the checkpoint returned %v, expected an error that names the reflector without a vote", err)
+	}
+}

@@ -252,7 +252,7 @@ func (survey *Survey) isLasting(reason api.Reason) bool {
 	return isLostSession(reason) && !survey.liveRouters[reason.Peer] || slices.Contains([]api.ReasonKind{
 		api.ReasonDrained, api.ReasonLinkDrained, api.ReasonLinkDown, api.ReasonLinkSlow, api.ReasonLinkStandby,
 		api.ReasonRackUnattached, api.ReasonDiskFailing, api.ReasonVMsRefused, api.ReasonVMsDuplicate, api.ReasonDevicesFailed,
-		api.ReasonSegmentQuarantined,
+		api.ReasonSegmentQuarantined, api.ReasonMeshUnconfirmed,
 	}, reason.Kind)
 }
 

@@ -141,6 +141,11 @@ func (member *Member) ListDisconnected() []fabric.RouterID {
 	return member.listMembers(func(p *peer) bool { return !member.isConnected(p.id) })
 }
 
+// ListUnanswered returns the members that have not granted the present request of this one's round, if it has one.
+func (member *Member) ListUnanswered() []fabric.RouterID {
+	return member.listMembers(func(p *peer) bool { return member.round != nil && !member.round.hasVoted[p.id] })
+}
+
 func (member *Member) listMembers(isSelected func(*peer) bool) (ids []fabric.RouterID) {
 	for _, p := range member.peers {
 		if isSelected(p) {
