@@ -19,6 +19,8 @@ type networkEntry struct {
 	hasOverlapsListed bool
 	// routes is nil until the first lookup.
 	routes *bart.Table[[]*Record]
+	// unbuiltCount is the number of buckets of the table, from the first, whose records routes may lack.
+	unbuiltCount int
 }
 
 func (table *Table) getOrCreateEntry(id NetworkID) *networkEntry {

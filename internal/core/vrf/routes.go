@@ -49,7 +49,9 @@ func (table *Table) updateRoutesOfVNI(entry *networkEntry, vni fabric.VNI, kind 
 }
 
 func (table *Table) updateSubnetRoutes(entry *networkEntry, subnet *Record, isAdded bool) {
-	if entry.routes != nil {
+	if table.prefixCounts[fabric.VNI(subnet.Index)] > buildBudget {
+		entry.routes = nil
+	} else if entry.routes != nil {
 		entry.updateRoutes(subnet, isAdded)
 		table.updateRoutesOfVNI(entry, fabric.VNI(subnet.Index), KindDeclaration, isAdded)
 	}
@@ -57,9 +59,15 @@ func (table *Table) updateSubnetRoutes(entry *networkEntry, subnet *Record, isAd
 
 // updateRoute adds or removes a declaration or an external route, which refers to vni.
 func (table *Table) updateRoute(vni fabric.VNI, record *Record, isAdded bool) {
+	if count := len(record.ListPrefixes()); isAdded {
+		table.prefixCounts[vni] += count
+	} else {
+		table.prefixCounts[vni] -= count
+	}
 	switch {
 	case !isAdded && len(table.routesByVNI[vni]) == 1:
 		delete(table.routesByVNI, vni)
+		delete(table.prefixCounts, vni)
 	case !isAdded:
 		delete(table.routesByVNI[vni], record.Key)
 	case table.routesByVNI[vni] == nil:
@@ -67,31 +75,83 @@ func (table *Table) updateRoute(vni fabric.VNI, record *Record, isAdded bool) {
 	default:
 		table.routesByVNI[vni][record.Key] = record
 	}
-	claims := table.subnetsByVNI[vni]
-	if record.Kind == KindExternalRoute {
-		claims = table.byL3VNI[vni]
-	}
-	for _, claim := range claims {
+	for _, claim := range table.listClaims(record) {
 		if !claim.IsWithdrawn() {
 			table.networks[NetworkID(claim.Owner)].updateRoutes(record, isAdded)
 		}
 	}
 }
 
-// getRoutes returns an empty table unless the network id is live.
-func (table *Table) getRoutes(id NetworkID) *bart.Table[[]*Record] {
-	network, entry := table.GetNetwork(id), table.networks[id]
-	if network == nil {
-		return new(bart.Table[[]*Record])
+// buildBudget is about the number of prefixes that one step adds to the tree of a network. A million take a second.
+const buildBudget = 1024
+
+// StartRoutes reports whether FindMatch can answer for the network id at once. Otherwise ContinueRoutes prepares that in steps.
+func (table *Table) StartRoutes(id NetworkID) (isReady bool) {
+	entry := table.networks[id]
+	if entry == nil || entry.routes != nil {
+		return entry == nil || entry.unbuiltCount == 0
 	}
-	if entry.routes == nil {
-		entry.routes = new(bart.Table[[]*Record])
-		table.updateRoutesOfVNI(entry, network.VNI, KindExternalRoute, true)
-		for _, subnet := range entry.subnets {
-			table.updateSubnetRoutes(entry, subnet, true)
+	network := table.GetNetwork(id)
+	if network == nil {
+		return true
+	}
+	count := table.prefixCounts[network.VNI]
+	entry.routes, entry.unbuiltCount = new(bart.Table[[]*Record]), 0
+	for _, subnet := range entry.subnets {
+		count += table.prefixCounts[fabric.VNI(subnet.Index)]
+		entry.updateRoutes(subnet, true)
+	}
+	if count > buildBudget {
+		// The changes from here on reach the tree by themselves.
+		entry.unbuiltCount = BucketCount
+		return false
+	}
+	table.updateRoutesOfVNI(entry, network.VNI, KindExternalRoute, true)
+	for _, subnet := range entry.subnets {
+		table.updateRoutesOfVNI(entry, fabric.VNI(subnet.Index), KindDeclaration, true)
+	}
+	return true
+}
+
+// ContinueRoutes is StartRoutes after one step, which visits whole buckets until it has used buildBudget.
+func (table *Table) ContinueRoutes(id NetworkID) (isReady bool) {
+	if table.StartRoutes(id) {
+		return true
+	}
+	entry := table.networks[id]
+	isOwnClaim := func(claim *Record) bool { return NetworkID(claim.Owner) == id && !claim.IsWithdrawn() }
+	for cost := 0; cost < buildBudget && entry.unbuiltCount > 0; {
+		entry.unbuiltCount--
+		for _, record := range table.buckets[entry.unbuiltCount] {
+			if cost++; slices.ContainsFunc(table.listClaims(record), isOwnClaim) {
+				cost += len(record.ListPrefixes())
+				entry.updateRoutes(record, true)
+			}
 		}
 	}
-	return entry.routes
+	return entry.unbuiltCount == 0
+}
+
+// listClaims returns the subnets, tombstones included, or the networks that have the VNI of a declaration or of an external route.
+func (table *Table) listClaims(record *Record) []*Record {
+	switch value := record.Value.(type) {
+	case *Declaration:
+		return table.subnetsByVNI[value.VM.VNI]
+	case *ExternalRoute:
+		return table.byL3VNI[value.VNI]
+	}
+	return nil
+}
+
+// getRoutes returns an empty table unless the network id is live.
+func (table *Table) getRoutes(id NetworkID) *bart.Table[[]*Record] {
+	for isReady := false; !isReady; {
+		isReady = table.ContinueRoutes(id)
+	}
+	if entry := table.networks[id]; entry != nil && entry.routes != nil {
+		return entry.routes
+	}
+	return new(bart.Table[[]*Record])
 }
 
 // FindMatch returns the longest prefix of the network id that contains address and has at most maxBits bits, and its records:

@@ -26,7 +26,9 @@ type Table struct {
 	byL3VNI      multimap[fabric.VNI]
 	subnetsByVNI multimap[fabric.VNI]
 	// routesByVNI holds the live declarations by the VNI of their VM, and the live external routes by their L3 VNI.
-	routesByVNI    map[fabric.VNI]map[Key]*Record
+	routesByVNI map[fabric.VNI]map[Key]*Record
+	// prefixCounts has the number of their prefixes.
+	prefixCounts   map[fabric.VNI]int
 	externalCounts map[externalSource]int
 	// writerCounts has the number of live external routes of each gateway that has had one.
 	writerCounts map[fabric.RouterID]int
@@ -152,7 +154,7 @@ func (table *Table) Merge(record *Record) (isApplied bool) {
 			buckets: make([]map[Key]*Record, BucketCount), digests: make([]uint64, BucketCount), networks: map[NetworkID]*networkEntry{},
 			byName: multimap[string]{}, byL3VNI: multimap[fabric.VNI]{}, subnetsByVNI: multimap[fabric.VNI]{},
 			routesByVNI: map[fabric.VNI]map[Key]*Record{}, pageDigests: map[fabric.RackID]*SlotDigests{}, conflicts: map[fabric.VNI]bool{},
-			externalCounts: map[externalSource]int{}, writerCounts: map[fabric.RouterID]int{},
+			prefixCounts: map[fabric.VNI]int{}, externalCounts: map[externalSource]int{}, writerCounts: map[fabric.RouterID]int{},
 		}
 	}
 	table.replaceRecord(previous, record)

@@ -139,3 +139,29 @@ func TestSlotIsDatedByItsRack(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeNetworkIsBuiltInStepsWhileItsFrameWaits(t *testing.T) {
+	const recordCount = 5000
+	f, vni := newFixture(t, 7), getSubnetVNI(red, 1)
+	f.writeHost(vni, hostMAC, remoteRack)
+	f.writeHost(getSubnetVNI(blue, 1), hostMAC, remoteRack, "10.0.1.5")
+	getAddress := func(slot int) netip.Addr { return netip.AddrFrom4([4]byte{20, byte(slot >> 8), byte(slot), 0}) }
+	for slot := range recordCount {
+		f.writeRecord(vrf.GetDeclarationKey(remoteRack, slot), &vrf.Declaration{VM: fabric.Key{VNI: vni, MAC: hostMAC}, Prefixes: []netip.Prefix{netip.PrefixFrom(getAddress(slot), 24)}})
+	}
+	f.routePacket(red, "20.0.1.1")
+	if f.runFor(30 * time.Millisecond); f.CountHeld() != 1 || f.routePacket(blue, "10.0.1.5").frame == nil {
+		t.Fatalf("CountHeld is %d after 3 steps, expected 1 and another network that is routed", f.CountHeld())
+	}
+	for slot := 0; slot < recordCount; slot += 2 {
+		f.writeRecord(vrf.GetDeclarationKey(remoteRack, slot), nil)
+	}
+	if f.runFor(time.Second); packet.GetDestination(f.takeFrame().frame) != hostMAC {
+		t.Fatal("the held frame was not routed to its VM")
+	}
+	for slot := range recordCount {
+		if _, records := f.Networks.FindMatch(red, getAddress(slot), 32); len(records) != slot%2 {
+			t.Fatalf("slot %d has %d routes, expected %d", slot, len(records), slot%2)
+		}
+	}
+}

@@ -24,6 +24,7 @@ type Router struct {
 	Components
 	flows   flowcache.Cache[flow]
 	pending pendingQueue
+	builds  routeBuilds
 	racks   rackExchange
 	// errorBuckets limits the ICMP errors of each network. Like the table's record of a network, an entry is never dropped.
 	errorBuckets map[vrf.NetworkID]fabric.TokenBucket
@@ -119,6 +120,10 @@ func (r *Router) route(now fabric.Instant, q *request) {
 		r.dropFrame(now, q.frame, node.DropNoRoute)
 		return
 	}
+	if !r.Networks.StartRoutes(q.network) {
+		r.holdForRoutes(now, q)
+		return
+	}
 	var addresses packet.AddressPair
 	switch hop := r.selectNextHop(now, q, destination); {
 	case hop.kind == hopGateway:
@@ -191,8 +196,8 @@ func (r *Router) Advance(now fabric.Instant) fabric.Instant {
 		return fabric.Never
 	}
 	r.pollRacks(now)
-	return r.advancePending(now)
+	return min(r.advanceBuilds(now), r.advancePending(now))
 }
 
-// CountHeld returns the number of frames that wait for a host.
-func (r *Router) CountHeld() int { return r.pending.usage[0].frameCount }
+// CountHeld returns the number of frames that wait for a host, or for the routes of their network.
+func (r *Router) CountHeld() int { return r.pending.usage[0].frameCount + r.builds.frameCount }

@@ -97,9 +97,12 @@ func (c *routerCheck) checkIPOwners() {
 		}
 		for _, result := range query.results {
 			named, _ := c.findVM(result.Key)
-			mayOwn := slices.ContainsFunc(tenures, func(other tenure) bool {
-				return other.vm == named && other.overlaps(interval{query.Time, result.Time + 1})
-			})
+			inFlight := interval{query.Time, result.Time + 1}
+			if query.isAnnouncement() {
+				// It may be a broadcast of the VM itself, which has waited for a path.
+				inFlight.start = inFlight.start.Add(-broadcastDeadline)
+			}
+			mayOwn := slices.ContainsFunc(tenures, func(other tenure) bool { return other.vm == named && other.overlaps(inFlight) })
 			if !mayOwn && c.mustKnowOwner(query, &result, owner) {
 				c.addViolation(report.WrongOwners, location, "%s %v for %v in rack %d, but %v has had it for %v",
 					describeIPResult(&result), result.Key.MAC, ip, result.Rack, c.oracle.VMs[owner.vm].Key, query.Time.Sub(owner.start))

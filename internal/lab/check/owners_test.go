@@ -42,8 +42,8 @@ var ownerCases = []violationCase{
 	}},
 	{"announcement of the former owner is the last", report.WrongOwners, "", func(s *script, isBroken bool) {
 		s.reuseIP(1010)
-		s.addIPRecord(1011, history.KindIPOwner, history.FlagAnnouncement, choose(isBroken, managedVM, vmInRack2))
-		s.addIPRecord(1012, history.KindIPOwner, history.FlagAnnouncement, choose(isBroken, vmInRack2, managedVM))
+		s.addIPRecord(1911, history.KindIPOwner, history.FlagAnnouncement, choose(isBroken, managedVM, vmInRack2))
+		s.addIPRecord(1912, history.KindIPOwner, history.FlagAnnouncement, choose(isBroken, vmInRack2, managedVM))
 	}},
 	{"owner is not found after settling", report.WrongOwners, "", func(s *script, isBroken bool) {
 		s.reuseIP(1010)
