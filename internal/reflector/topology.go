@@ -118,6 +118,9 @@ func (t *topology) getRelaySlowdown(p *peer) int {
 
 func (t *topology) receiveAdjacency(source *peer, received *wire.Adjacency) {
 	current := t.GetAdjacency(received.Reflector)
+	if received.Reflector == t.self {
+		t.reflector.server.RecordPredecessor(received)
+	}
 	switch {
 	case current != nil && received.Sequence <= current.Sequence:
 	case received.Reflector == t.self:
@@ -142,6 +145,11 @@ func (t *topology) floodAdjacency(source *peer, adjacency *wire.Adjacency) {
 		}
 		p.queue.isUrgent = p.queue.isUrgent || t.needsRelay(source, p)
 	}
+}
+
+// reviewAwaitedSwitches keeps the own record current for the next process of this reflector.
+func (t *topology) reviewAwaitedSwitches() {
+	t.isLocalStale = t.isLocalStale || t.GetAdjacency(t.self).AwaitsSwitches != t.reflector.server.AwaitsSwitches()
 }
 
 func (t *topology) updateTopology(now fabric.Instant) {
@@ -180,7 +188,7 @@ func (t *topology) updateLocalAdjacency(now fabric.Instant) {
 	r := t.reflector
 	previous := t.GetAdjacency(t.self)
 	local := &wire.Adjacency{
-		Reflector: t.self, Sequence: max(previous.Sequence+1, fabric.Sequence(r.clock.Read(now))),
+		Reflector: t.self, Sequence: max(previous.Sequence+1, fabric.Sequence(r.clock.Read(now))), AwaitsSwitches: r.server.AwaitsSwitches(),
 	}
 	for _, p := range r.connections {
 		switch {
@@ -204,7 +212,7 @@ func (t *topology) updateLocalAdjacency(now fabric.Instant) {
 	slices.Sort(local.Switches)
 	slices.Sort(local.Lagging)
 	local.Missing = t.listMissing(previous, local.Switches)
-	if t.isSuperseded || !slices.Equal(local.Lagging, previous.Lagging) ||
+	if t.isSuperseded || local.AwaitsSwitches != previous.AwaitsSwitches || !slices.Equal(local.Lagging, previous.Lagging) ||
 		!slices.Equal(local.Reflectors, previous.Reflectors) || !slices.Equal(local.Switches, previous.Switches) {
 		t.floodAdjacency(nil, local)
 		t.requestSkippedAttachments(previous, local)

@@ -6,16 +6,25 @@
 
 **Cause:** the reflectors verified each other, and the watermark passed a tombstone that only switches still had. At the heal a switch collected it before it had uploaded it, and took the live record.
 
-**Fix:** the watermark stays, and its candidates are discarded, until every reflector has heard each of its switches since its start (`advanceWatermark`). The last switch thus gets a whole retention for its upload.
+**Fix:** a restarted reflector stops the collection until it has heard each switch that may have a tombstone of its former process, and a whole retention follows (`server_predecessor.go`).
+The mesh returns that process's last Adjacency, which lists them. A switch that had left earlier has nothing that the holder of that record lacks. Without such a record, a reflector with a verified disk awaits every switch.
 
-**Cost:** a dead switch suspends collection for up to an hour after a restart of one of its reflectors. Tombstones accumulate meanwhile.
+**Cost:** a switch that fails together with one of its reflectors, or is dead while all restart, suspends collection for up to an hour. Tombstones accumulate meanwhile.
 
-**Tests:** `core/deleted_address_overrides_tombstone`, `open/collection-precedes-tombstones-of-cut-off-switches` (11 of 30 timing streams were wrong), `TestWatermarkWaitsUntilEveryReflectorHasHeardItsSwitches`.
-The fixture of `TestAbsentReflectorStopsTheWatermarkBelowTheVerifiedTime` now reports that its switches are heard, and asserts the same.
+**Tests:** `core/deleted_address_overrides_tombstone`, `open/collection-precedes-tombstones-of-cut-off-switches` (11 of 30 timing streams were wrong), `TestWatermarkWaitsForTheSwitchesOfAnEarlierProcess`.
 
-## The fix caused a regression
+**What remains,** by reasoning: nothing waits if every reflector has lost its disk and its memory, or for a switch whose only session began after the last Adjacency that the mesh got.
 
-The prototype had passed 200 dense seeds, and the fix passed 2,700 seeds of four distributions. But the saved scenario `sweep-after-discarded-tables` then failed in every timing stream: reflectors with old disks served after 8.7 s instead of 3.9.
+## The first fix broke another promise
+
+It had four lines: no watermark rises until every reflector has heard every switch since its start. Four scripts of earlier bugs then failed, among them `recovery/absent-switch-stops-collection-in-new-fabric`:
+C34 promises that a switch which is dead, or not installed yet, does not stop collection, also through a rolling restart.
+
+Waiting only after a start with an empty disk would have passed those too. But an old disk looks like a current one, and loses the same tombstone.
+
+## Holding the watermark caused a regression
+
+The prototype had passed 200 dense seeds, and the first fix passed 2,700 seeds of four distributions. But the saved scenario `sweep-after-discarded-tables` then failed in every timing stream: reflectors with old disks served after 8.7 s instead of 3.9.
 
 A reflector without a table waits for *every* switch if those in reach may have missed a collection, and inferred that from the age of their watermark. A watermark that is held back is old although those switches had a reflector a moment ago.
 With a dead switch that wait would have lasted an hour.

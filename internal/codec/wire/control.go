@@ -123,7 +123,7 @@ func appendControl(buffer []byte, message Message) []byte {
 	case *ClockStep:
 		output = output.begin(subtypeClockStep).putInteger(uint64(message.Step), 8)
 	case *Adjacency:
-		output = output.begin(subtypeAdjacency).putInteger(uint64(message.Reflector), 4).putInteger(uint64(message.Sequence), 8)
+		output = output.begin(subtypeAdjacency).putInteger(uint64(message.Reflector), 4).putInteger(uint64(message.Sequence), 8).putBool(message.AwaitsSwitches)
 		capacity := MaxListLength
 		for _, list := range [...][]fabric.RouterID{message.Reflectors, message.Switches, message.Lagging, message.Missing} {
 			output, _ = putList(output, list, capacity)
@@ -314,6 +314,7 @@ func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 	case subtypeAdjacency:
 		adjacency := &storage.adjacency
 		adjacency.Reflector, adjacency.Sequence = fabric.RouterID(input.readInteger(4)), fabric.Sequence(input.readInteger(8))
+		adjacency.AwaitsSwitches = input.readBool()
 		for _, list := range [...]*[]fabric.RouterID{&adjacency.Reflectors, &adjacency.Switches, &adjacency.Lagging, &adjacency.Missing} {
 			*list = readList(input, *list, isValidRouterID)
 			input.require(slices.IsSorted(*list))

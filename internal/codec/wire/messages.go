@@ -195,6 +195,8 @@ type Adjacency struct {
 	Lagging []fabric.RouterID
 	// Missing lists, in ascending order, the switches that it should hear and does not.
 	Missing []fabric.RouterID
+	// AwaitsSwitches means that some unheard switch may have tombstones that an earlier process of the reflector has lost.
+	AwaitsSwitches bool
 }
 
 // Reachability changes the set of switches that some reflector of the sender's component hears.

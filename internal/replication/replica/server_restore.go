@@ -31,6 +31,8 @@ type Conflict struct {
 func (s *Server) BeginRestore(metadata node.StoreMetadata) {
 	r, stored := &s.retention, metadata.Retention
 	r.watermark, r.verifiedAt, r.gaps, r.storedAt = stored.Watermark, max(stored.VerifiedAt, stored.Watermark), stored.Gaps, stored.VerifiedAt
+	r.mayHaveServedAll = r.mayHaveServedAll || !r.hasAdjacency && stored.VerifiedAt != 0
+	r.reviewAwaitedSwitches()
 	held := fabric.Span{End: stored.VerifiedAt}
 	if metadata.SavedAt > stored.VerifiedAt.Add(s.config.TombstoneRetention/2) {
 		// A reflector was absent, so the disk may have the only copy of a record that was accepted long after its claim.

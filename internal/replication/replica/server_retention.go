@@ -36,6 +36,7 @@ type retention struct {
 	isHistoryNew bool
 	// isEveryTableLost is the last value of SetEveryTableLost.
 	isEveryTableLost bool
+	predecessor
 	// switchVerifiedAt is the latest time before startedAt up to which some switch's table has been verified.
 	switchVerifiedAt fabric.Timestamp
 	// oldestCopy is the earliest claim time of a live record that a copy has supplied before the recovery, or zero.
@@ -236,6 +237,7 @@ func (retention *retention) advanceVerification(now fabric.Instant) {
 		isUnheard := func(p *Peer) bool { return !p.isReflector && !p.source.HasEverBeenFlushed() }
 		retention.hasHeardSwitches = !slices.ContainsFunc(s.peers, isUnheard) || now.Sub(retention.startedAt) >= MaxSwitchAbsence
 	}
+	retention.reviewAwaitedSwitches()
 	if len(s.quarantine.segments) > 0 {
 		// The table may lack tombstones and live records, so it stops the collection as an absent reflector does.
 		return
@@ -289,12 +291,7 @@ func (retention *retention) hasMeshHeardSwitches() bool {
 // that was connected in that period has been told. So verifiedAt equals the watermark only after mergeWatermark has raised it,
 // which tells a table that may have discarded live records from one that an absent reflector keeps from being verified.
 func (retention *retention) advanceWatermark(now fabric.Instant) {
-	if !retention.hasMeshHeardSwitches() {
-		// A restarted reflector may have lost a tombstone that only an unheard switch still has, which would collect it before its upload.
-		retention.candidates = nil
-		return
-	}
-	storedByAll := min(retention.storedAt, retention.verifiedAt)
+	storedByAll := min(retention.getCollectableTime(), retention.verifiedAt)
 	for _, p := range retention.server.reflectors {
 		storedByAll = min(storedByAll, p.storedAt)
 	}

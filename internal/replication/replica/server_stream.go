@@ -145,7 +145,7 @@ func (stream *stream) getProgress() wire.Progress {
 	r := &p.server.retention
 	progress := wire.Progress{Cursor: stream.stated.Cursor, Watermark: r.watermark, VerifiedAt: r.verifiedAt}
 	if p.isReflector && !p.server.IsRestoring() {
-		progress.StoredAt, progress.HasHeardSwitches, progress.SwitchVerifiedAt = r.storedAt, r.hasHeardSwitches, r.switchVerifiedAt
+		progress.StoredAt, progress.HasHeardSwitches, progress.SwitchVerifiedAt = r.getCollectableTime(), r.hasHeardSwitches, r.switchVerifiedAt
 	}
 	return progress
 }

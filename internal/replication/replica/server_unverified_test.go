@@ -348,31 +348,11 @@ func TestAbsentReflectorStopsTheWatermarkBelowTheVerifiedTime(t *testing.T) {
 	f.runFor(testRetention)
 	stored := f.server.GetRetention()
 	f.server.RecordStored(stored)
-	f.send(f.neighbor, &wire.Progress{Watermark: testWatermark, StoredAt: stored.VerifiedAt, HasHeardSwitches: true})
+	f.send(f.neighbor, &wire.Progress{Watermark: testWatermark, StoredAt: stored.VerifiedAt})
 	f.neighbor.peer.CloseSession(f.now)
 	f.runFor(3 * testRetention)
 	if actual := f.server.GetRetention(); actual.VerifiedAt != stored.VerifiedAt || actual.Watermark != stored.VerifiedAt-1 {
 		t.Errorf("verified up to %d with the watermark %d, expected %d and 1 less", actual.VerifiedAt, actual.Watermark, stored.VerifiedAt)
-	}
-}
-
-func TestWatermarkWaitsUntilEveryReflectorHasHeardItsSwitches(t *testing.T) {
-	f := newServingFixture(t)
-	f.connect(f.neighbor, 1)
-	f.runFor(testRetention)
-	stored := f.server.GetRetention()
-	f.server.RecordStored(stored)
-	f.send(f.neighbor, &wire.Progress{Watermark: testWatermark, StoredAt: stored.VerifiedAt})
-	if f.runFor(3 * testRetention); f.server.GetRetention().Watermark != stored.Watermark {
-		t.Fatalf("the watermark is %d while a switch is unheard, expected %d", f.server.GetRetention().Watermark, stored.Watermark)
-	}
-	// The switch that was heard last gets a whole retention to upload its tombstones.
-	f.send(f.neighbor, &wire.Progress{Watermark: testWatermark, StoredAt: stored.VerifiedAt, HasHeardSwitches: true})
-	if f.runFor(testRetention / 2); f.server.GetRetention().Watermark != stored.Watermark {
-		t.Fatalf("the watermark is %d after half a retention, expected %d", f.server.GetRetention().Watermark, stored.Watermark)
-	}
-	if f.runFor(testRetention); f.server.GetRetention().Watermark != stored.VerifiedAt-1 {
-		t.Errorf("the watermark is %d after the retention, expected %d", f.server.GetRetention().Watermark, stored.VerifiedAt-1)
 	}
 }
 
