@@ -37,7 +37,8 @@ func TestPreparedPortWaitsForRARP(t *testing.T) {
 	f.deliverFrame(0, testVNI, packet.AppendRARP(nil, 2))
 	f.host.AnnounceAll(f.Now)
 	f.RunFor(2500 * time.Millisecond)
-	outputs := f.TakeOutputs()
+	// The question for the subnet names no address.
+	outputs := slices.DeleteFunc(f.TakeOutputs(), func(output racktest.Output) bool { return output.Kind == packet.KindRouting })
 	isClaim := func(output racktest.Output) bool {
 		return output.Kind != packet.KindMigration || output.Target != testRack
 	}
@@ -172,6 +173,9 @@ func TestAnyFrameOfGuestAnswersProbeOnce(t *testing.T) {
 	f.deliverFrame(0, testVNI, packet.AppendProbe(nil, probe, vm.MAC, 0))
 	for frameCount, expectedCount := range []int{0, 1, 0} {
 		replies := slices.DeleteFunc(f.TakeOutputs(), func(output racktest.Output) bool {
+			if output.Kind == packet.KindRouting {
+				return true
+			}
 			answered, isReply := packet.DecodeProbeMAC(packet.GetDestination(output.Frame))
 			return !isReply || answered != probe
 		})

@@ -131,8 +131,8 @@ func (retention *retention) getUnknownWatermark(now fabric.Instant) fabric.Times
 
 // mergeSwitchVerification ignores a time after the start, which says nothing about the tables that were lost then.
 func (retention *retention) mergeSwitchVerification(verifiedAt fabric.Timestamp) {
-	if verifiedAt <= retention.server.host.ReadClock(retention.startedAt) {
-		retention.switchVerifiedAt = max(retention.switchVerifiedAt, verifiedAt)
+	if verifiedAt > retention.switchVerifiedAt && verifiedAt <= retention.server.host.ReadClock(retention.startedAt) {
+		retention.switchVerifiedAt = verifiedAt
 	}
 }
 
