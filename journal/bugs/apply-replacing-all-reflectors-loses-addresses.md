@@ -15,6 +15,6 @@ already has that switch's links. The second condition admits a switch that earli
 
 Rejected: letting the rollout add the new reflectors to the old ones. It renders files only from the inventory, which no longer has their settings.
 
-Open: until the first apply, commands that read the edited inventory still take the new, empty reflectors for the fabric. Test: `TestRolloutKeepsTableOfRemovedReflector`.
+For the commands that read the edited inventory before the apply, see [the next entry](unadmitted-reflectors-accept-network-call.md). Test: `TestRolloutKeepsTableOfRemovedReflector`.
 
 Found by a tester (a model). `test/bugs/operator/apply_replacing_all_reflectors_loses_addresses.py` shows it.

@@ -16,3 +16,4 @@ So a node may be about 550 ms away, and a paused or dead one costs the same 600 
 Rejected: a longer timeout, which every command would pay while one node is paused. Test: `TestEachRoundTripOfRequestGetsTheStragglerTimeout`.
 
 Found by a tester (a model). `test/bugs/operator/web_reports_distant_region_as_down.py` shows it.
+`test/bugs/operator/maintenance_fails_with_distant_region.py` shows the failure of `drain` and `restart` at 320 ms.

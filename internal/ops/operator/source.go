@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -43,10 +44,10 @@ func (f *Fabric) SelectVoter(ctx context.Context) (*Node, error) {
 func (f *Fabric) selectReflector(ctx context.Context, isEligible func(status api.Status, candidates []*Node) bool) (*Node, error) {
 	candidates := f.listSourceCandidates()
 	candidates = candidates[:min(len(candidates), maxConcurrentQueries)]
-	ctx, cancel := context.WithCancel(ctx)
+	queryCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var source atomic.Pointer[Node]
-	answers, _ := askEach(ctx, f, candidates, func(index int) Query[api.Status] {
+	answers, _ := askEach(queryCtx, f, candidates, func(index int) Query[api.Status] {
 		return func(client *client.Client, ctx context.Context) (api.Status, error) {
 			status, err := client.GetStatus(ctx)
 			if err == nil && status.IsServing && isEligible(status, candidates) && source.CompareAndSwap(nil, candidates[index]) {
@@ -55,10 +56,30 @@ func (f *Fabric) selectReflector(ctx context.Context, isEligible func(status api
 			return status, err
 		}
 	})
-	if source.Load() != nil {
-		return source.Load(), nil
+	selected, err := source.Load(), error(nil)
+	if selected == nil {
+		if selected, err = selectBestTable(candidates, answers); err != nil {
+			return nil, err
+		}
 	}
-	return selectBestTable(candidates, answers)
+	if f.Inventory != nil && answers[slices.Index(candidates, selected)].Result.CountReachableSwitches() == 0 {
+		err = f.requireListedReflectors(ctx)
+	}
+	return selected, err
+}
+
+// requireListedReflectors fails if a switch has sessions only with reflectors that the inventory lacks. Those that
+// replace them there form a fabric of their own, with an empty table.
+func (f *Fabric) requireListedReflectors(ctx context.Context) error {
+	switches := f.ListNodes(api.RoleSwitch)
+	answers, _ := AskNodes(ctx, f, switches[:min(len(switches), maxConcurrentQueries)], (*client.Client).GetPeers)
+	for _, answer := range answers {
+		peers := slices.DeleteFunc(answer.Result, func(peer api.PeerInfo) bool { return !peer.IsConnected() })
+		if len(peers) > 0 && !slices.ContainsFunc(peers, func(peer api.PeerInfo) bool { return f.FindRouter(peer.RouterID) != nil }) {
+			return fmt.Errorf("the reflectors of the inventory hear no switch, and %s uses reflector %v, which the inventory lacks; add that again", answer.Node, peers[0].RouterID)
+		}
+	}
+	return nil
 }
 
 // listSourceCandidates returns the reflectors. A fabric that lists none uses its switches, whose tables may be partial.
