@@ -36,7 +36,7 @@ Recording each start's generation would also find a restored copy of the directo
 
 ### What the model found
 
-`TestStoreKeepsWhatItHasConfirmed` and a unit test found five faults in the first draft. The scripts passed with the last four present.
+`TestStoreKeepsWhatItHasConfirmed` and a unit test found six faults in the first draft. The scripts passed with the last five present.
 
 | seed | fault | change |
 |---|---|---|
@@ -44,6 +44,7 @@ Recording each start's generation would also find a restored copy of the directo
 | 809 | the previous process's child wrote its first snapshot late, with another random ID | the creation mark has the ID |
 | 1217 | a snapshot reached the disk without its end mark | no mark is needed while the other file has an older generation |
 | 2819 | a `Flush` confirmed a record that the previous child then overwrote | the keys of the last and the staged frame count as unsaved until the first snapshot |
+| 1008707 | the same after a revocation mark that was only in the page cache | after one, every key counts as unsaved |
 | a unit test | two new stores had the same generation and offset, so one's end mark fitted the other | the first generation is random |
 
 ### Costs in availability
@@ -86,3 +87,16 @@ The write waits for at most 5 s. `TestCrashesAreRecordedOnFullDisk` shows it.
 | these rules | 5.2, 5.1, 4.9 | 21.7, 6.3, 6.0 | 6.0, 6.1, 5.6 | 24.1, 8.1, 7.8 |
 
 Neither path has a further sync. The one high p99 did not repeat.
+
+With 200,000 VMs in `vms`, a restart takes 7.3 s as before. Its peak memory was 1.2 GB instead of 0.7 GB while the repair fetched the files' reserve from the child; without the reserve it is 0.66 GB.
+
+## The models
+
+`TestStoreKeepsWhatItHasConfirmed` runs the VM store, and `TestStoreKeepsWhatItHasReported` the reflector's. With the code of 0.4 they fail 99 and 76 of 100 seeds.
+The second has no stall, since a stalled commit reports nothing, and Pebble's goroutines make its seeds only mostly reproducible.
+
+## What remains
+
+- A signal does not end a reflector while a thread is in a stalled system call, nor a switch that is writing its drain file. Only the VM store has a child process; Pebble writes from its own threads.
+- A reflector that starts before its disk is mounted sets that disk's store aside when it appears, and logs an error. It then is one that has lost its disk.
+- A stopped node cannot know that its whole directory was replaced by an earlier copy.

@@ -75,7 +75,7 @@ func checkLocations(locations []storeLocation, path string, contents vmstore.Con
 				err = fmt.Errorf("it is an outdated copy of the store in %s, which is missing", location.path)
 			}
 		case location.path != path:
-		case vmstore.HasFiles(path):
+		case vmstore.HasFiles(path) && contents.ID == 0:
 			err = fmt.Errorf("%w: both are empty", vmstore.ErrDamaged)
 		case location.mountPoint != "":
 			err = vmstore.CheckMounted(location.mountPoint)

@@ -99,7 +99,7 @@ func (directory *Directory) runOperation(file FileIndex, operation fileOperation
 
 // ReadFile implements Disk.
 func (directory *Directory) ReadFile(file FileIndex) ([]byte, error) {
-	return directory.runOperation(file, fileOperation{Kind: readOperation})
+	return directory.runOperation(file, fileOperation{Kind: readOperation, OmitsReserve: directory.isWriting})
 }
 
 // CheckFile implements Disk.

@@ -101,8 +101,8 @@ type decodedLog struct {
 	size int
 	// snapshotFile has the snapshot. It is secondFile if both do.
 	snapshotFile FileIndex
-	// isMirrored means that both files have every frame.
-	isMirrored bool
+	// isMirrored means that both files have every frame, and isRevoked that the log ends at a revocation mark.
+	isMirrored, isRevoked bool
 }
 
 // decodeLog takes each frame from whichever file has it. A frame is appended to firstFile, and committed by appending it to
@@ -150,6 +150,7 @@ func decodeLog(contents [fileCount][]byte) (log decodedLog, _ error) {
 		}
 		log.frames, log.size = append(log.frames, frame), log.size+len(frame)
 	}
+	log.isRevoked = true
 	return log, nil
 }
 

@@ -1,7 +1,6 @@
 package vmstore
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -130,7 +129,7 @@ func (files *mirror) secureOneFile() (FileIndex, error) {
 		return 0, errors.New("data_dir now has another VM store: move its files away to keep the running VMs, or stop the process and start it with them")
 	}
 	files.lastGeneration = max(files.lastGeneration, log.Generation)
-	content, flag := bytes.Join(log.frames, nil), uint64(endFlag)
+	content, flag := slices.Concat(append(log.frames, make([]byte, frameHeaderSize))...)[:log.size], uint64(endFlag)
 	if log.Generation == files.Generation && files.offset > 0 {
 		// A further frame is that of calls that have failed.
 		content = content[:min(len(content), files.offset)]

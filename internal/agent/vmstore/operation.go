@@ -32,6 +32,8 @@ type fileOperation struct {
 	Size, Offset, End int
 	Checksum          uint32
 	Expected, Content []byte
+	// OmitsReserve saves a read the transfer of the unused bytes.
+	OmitsReserve bool
 }
 
 // run opens the file each time, so that it notices a deletion, and does not keep the file system from becoming read-only.
@@ -45,6 +47,10 @@ func (operation *fileOperation) run() ([]byte, error) {
 		content, err := os.ReadFile(operation.Path)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, nil
+		}
+		if operation.OmitsReserve {
+			// The last header may end with zeros.
+			content = content[:min(len(content), len(bytes.TrimRight(content, "\x00"))+frameHeaderSize)]
 		}
 		return content, err
 	case checkOperation:

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -137,13 +138,17 @@ func Open(disk Disk, contents Contents, logger *slog.Logger) *Store {
 			// The generations of two stores differ too, so an end mark identifies its store.
 			store.files.ID, store.files.lastGeneration = rand.Uint64()|1, MinGeneration+rand.Uint64N(revocationFlag/2)
 		}
-		// No record has the empty key, which makes Flush wait for the first snapshot.
+		// No record has the empty key, which makes each Flush wait for the first snapshot.
 		markUnsaved("", nil)
 	case !log.isMirrored:
 		logger.Warn("one file of the VM store is damaged or behind, and is repaired from the other")
 		fallthrough
 	case len(log.frames) > 1:
 		visitRecords(log.frames[len(log.frames)-1:], markUnsaved)
+	}
+	if contents.log.isRevoked {
+		// The mark may be only in the page cache, and it hides the keys of its frame.
+		markUnsaved("", nil)
 	}
 	if staged := contents.log.staged; staged != nil {
 		// The previous process's child may still commit it.
@@ -208,12 +213,11 @@ func (store *Store) Commit(key string, value []byte) error {
 // Flush returns once each earlier Put of keys is durable. Without keys, it waits for all.
 func (store *Store) Flush(ctx context.Context, keys ...string) error {
 	return store.waitForBatch(ctx, &request{}, func() bool {
-		for _, key := range keys {
-			if _, isUnsaved := store.unsavedKeys[key]; isUnsaved {
-				return true
-			}
+		isUnsaved := func(key string) bool {
+			_, isListed := store.unsavedKeys[key]
+			return isListed
 		}
-		return len(keys) == 0 && len(store.unsavedKeys) > 0
+		return isUnsaved("") || slices.ContainsFunc(keys, isUnsaved) || len(keys) == 0 && len(store.unsavedKeys) > 0
 	})
 }
 
