@@ -14,7 +14,7 @@ import (
 )
 
 // A hello and its reply are type(1) index(1) secret ID(2) initiator's value(16) responder's value(16) tag(16). The index
-// is that of the sender's session, and a hello has no responder's value.
+// is that of the sender's session, and a hello has no responder's value. The initiator's value begins with its wall clock(8).
 const (
 	randomSize                                 = 16
 	initiatorOffset, responderOffset           = 4, initiatorOffset + randomSize
@@ -22,9 +22,11 @@ const (
 	urgentHelloInterval, optionalHelloInterval = 25 * time.Millisecond, 200 * time.Millisecond
 	// handshakeTimeout is how long after the last hello a reply counts.
 	handshakeTimeout = 2 * time.Second
-	// A datagram that no key opens starts a handshake only if its source has sent no valid one for minSilence, and
-	// while fewer than maxHandshakeCount are in progress.
+	// A datagram that no key opens has an effect only if its source has sent no valid one for minSilence, and
+	// while fewer than maxHandshakeCount handshakes are in progress.
 	minSilence, maxHandshakeCount = 100 * time.Millisecond, 1 << 15
+	// probeTimeout exceeds every round trip.
+	probeTimeout = 500 * time.Millisecond
 )
 
 type handshakeState struct {
@@ -87,7 +89,8 @@ func (layer *Layer) sendHello(now fabric.Instant, target *peer, ids []config.Sec
 			layer.handshaking = map[fabric.Endpoint]*peer{}
 		}
 		target.pending, layer.handshaking[target.Endpoint] = &pendingHandshake{}, target
-		_, _ = rand.Read(target.pending.value[:]) // It never fails.
+		binary.BigEndian.PutUint64(target.pending.value[:], uint64(time.Now().UnixNano()))
+		_, _ = rand.Read(target.pending.value[8:]) // It never fails.
 	} else if now.Sub(target.pending.sentAt) < interval {
 		return
 	}
@@ -101,6 +104,7 @@ func (layer *Layer) sendHello(now fabric.Instant, target *peer, ids []config.Sec
 }
 
 // rejectDatagram handles a sealed datagram that no key opens. Its sender may have a session with an earlier process of this node.
+// Anyone can send one, so a session that the peer still answers on is kept.
 func (layer *Layer) rejectDatagram(now fabric.Instant, from fabric.Endpoint) {
 	layer.status.Unauthentic++
 	sender := layer.findPeer(from)
@@ -108,9 +112,27 @@ func (layer *Layer) rejectDatagram(now fabric.Instant, from fabric.Endpoint) {
 	case layer.settings.Mode == config.SealingOff || len(layer.handshaking) >= maxHandshakeCount:
 	case sender == nil:
 		layer.sendHello(now, layer.addPeer(from), layer.secretIDs)
-	case now.Sub(sender.heardAt) >= minSilence:
+	case now.Sub(sender.heardAt) < minSilence:
+	case sender.getSendingSession() == nil || sender.firstProbeAt > sender.heardAt && now.Sub(sender.firstProbeAt) >= probeTimeout:
 		layer.sendHello(now, sender, layer.secretIDs)
+	case now.Sub(sender.lastProbeAt) >= urgentHelloInterval:
+		if sender.lastProbeAt = now; sender.firstProbeAt <= sender.heardAt {
+			sender.firstProbeAt = now
+		}
+		layer.sendProbe(sender)
 	}
+}
+
+// sendProbe sends an empty datagram, which confirms the sending session to target. That answers with one on the liveness channel.
+func (layer *Layer) sendProbe(target *peer) { layer.sealDatagram(node.DataChannel, target, nil) }
+
+// isOutdated reports whether hello precedes one that has just been answered. The initiator may be about to use the session of that.
+// Later any hello counts, because the initiator's clock may have stepped back.
+func (initiator *peer) isOutdated(now fabric.Instant, hello []byte) bool {
+	return slices.ContainsFunc(initiator.Sessions[:], func(answered *session) bool {
+		return answered != nil && len(answered.Reply) == handshakeSize && now.Sub(answered.answeredAt) < handshakeTimeout &&
+			bytes.Compare(hello[initiatorOffset:responderOffset], answered.Reply[initiatorOffset:responderOffset]) < 0
+	})
 }
 
 func (layer *Layer) receiveHandshake(now fabric.Instant, from fabric.Endpoint, message []byte) {
@@ -126,7 +148,7 @@ func (layer *Layer) receiveHandshake(now fabric.Instant, from fabric.Endpoint, m
 	case !hmac.Equal(message[tagOffset:], computeTag(&secret, from, layer.self, message)):
 		layer.status.Unauthentic++
 	case message[0] == typeHello:
-		layer.answerHello(from, &secret, &session{SecretID: id, RemoteIndex: message[1]}, message)
+		layer.answerHello(from, &secret, &session{SecretID: id, RemoteIndex: message[1], answeredAt: now}, message)
 	default:
 		layer.acceptReply(now, from, &secret, &session{SecretID: id, RemoteIndex: message[1]}, message)
 	}
@@ -140,6 +162,10 @@ func (layer *Layer) answerHello(from fabric.Endpoint, secret *Secret, created *s
 			layer.sendHandshake(from, earlier.Reply)
 			return
 		}
+	}
+	if initiator.isOutdated(created.answeredAt, hello) {
+		layer.status.Replayed++
+		return
 	}
 	index, reply := initiator.LatestIndexes[1]^1, slices.Clone(hello)
 	reply[0], reply[1] = typeReply, index
@@ -165,7 +191,6 @@ func (layer *Layer) acceptReply(now fabric.Instant, from fabric.Endpoint, secret
 	responder.pending, responder.repliedAt = nil, now
 	delete(layer.handshaking, from)
 	if created.Counters == [2]uint32{} {
-		// An empty datagram confirms the session to the responder.
-		layer.sealDatagram(node.DataChannel, responder, nil)
+		layer.sendProbe(responder)
 	}
 }

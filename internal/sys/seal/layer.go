@@ -223,7 +223,11 @@ func (layer *Layer) openDatagram(now fabric.Instant, channel node.Channel, from 
 	} else if sender.mayHaveRestarted {
 		layer.releaseHeld(now, sender)
 	}
-	return packet.Expand(opened)
+	payload := packet.Expand(opened)
+	if len(payload) == 0 && channel == node.DataChannel && sender.getSendingSession() != nil {
+		layer.sealDatagram(node.LivenessChannel, sender, nil)
+	}
+	return payload
 }
 
 // Advance implements node.Machine. Every node's BFD calls it often enough for the sweep.

@@ -360,3 +360,55 @@ func FuzzHandleDatagram(f *testing.F) {
 		second.expectReceived(t, "b")
 	})
 }
+
+func TestForgedDatagramsReplaceNoSession(t *testing.T) {
+	network, first, second := startPair(required)
+	// second has initiated the session, so two handshakes of its own would replace that.
+	second.sendText(first, "a")
+	first.expectReceived(t, "a")
+	first.sendText(second, "withheld")
+	withheld, handshakeCount := network.inFlight[0], second.layer.status.Handshakes
+	network.inFlight = nil
+	forged := withheld
+	forged.payload = append(slices.Clone(withheld.payload), 0)
+	for range 230 {
+		network.advanceTime(20 * time.Millisecond)
+		network.deliverOne(forged)
+		network.deliverAll()
+	}
+	network.deliverOne(withheld)
+	if second.expectReceived(t, "withheld"); second.layer.status.Handshakes != handshakeCount {
+		t.Errorf("the forged datagrams have caused %d handshakes", second.layer.status.Handshakes-handshakeCount)
+	}
+}
+
+func TestReplayedHelloLeavesAnsweredSession(t *testing.T) {
+	network, first, second := startPair(required)
+	first.sendText(second, "a")
+	oldHello := network.inFlight[0]
+	network.deliverAll()
+	first, second = network.startHost(1, required), network.startHost(2, required)
+	first.sendText(second, "b")
+	network.deliverHop()
+	network.deliverOne(oldHello)
+	second.expectReceived(t, "b")
+}
+
+func TestPeersWithoutCommonSessionRecover(t *testing.T) {
+	network, first, second := startPair(required)
+	first.sendText(second, "a")
+	second.expectReceived(t, "a")
+	for host, endpoint := range map[*testHost]fabric.Endpoint{first: second.endpoint, second: first.endpoint} {
+		current := host.layer.peers[endpoint].getSendingSession()
+		current.OpenKey[0]++
+		current.createCiphers()
+	}
+	for range 10 {
+		network.advanceTime(probeTimeout / 4)
+		first.sendText(second, "lost")
+		network.deliverAll()
+	}
+	second.received = nil
+	first.sendText(second, "b")
+	second.expectReceived(t, "b")
+}

@@ -38,7 +38,8 @@ type session struct {
 	Windows          [2]replayWindow
 	SealKey, OpenKey key
 	// Reply is the answer to the peer's hello, or nil if this node has initiated the session.
-	Reply []byte
+	Reply      []byte
+	answeredAt fabric.Instant
 }
 
 func (current *session) createCiphers() {
@@ -59,6 +60,8 @@ type peer struct {
 	heardAt fabric.Instant
 	// repliedAt is when it last answered a hello.
 	repliedAt fabric.Instant
+	// firstProbeAt and lastProbeAt belong to the probes that rejected datagrams have caused. Those before heardAt are answered.
+	firstProbeAt, lastProbeAt fabric.Instant
 	// mayHaveRestarted means that it has not been heard since ReportPossibleRestart.
 	mayHaveRestarted bool
 	// pending is nil unless a hello is unanswered or a datagram is held.
