@@ -109,7 +109,7 @@ func (process *process) runMachine(ctx context.Context, machine node.Machine, in
 	if process.lab != nil {
 		machine = process.lab.WrapMachine(machine, inputs)
 	}
-	process.shedding = shedding.Layer{Machine: machine, GetInputDelay: process.driver.GetInputDelay}
+	process.shedding = shedding.Layer{Machine: machine, GetInputDelay: process.driver.GetInputDelay, GetBufferUsage: process.driver.GetBufferUsage}
 	process.sealing.Machine, machine = &process.shedding, process.sealing.Layer
 	ctx, stopMachine := context.WithCancelCause(ctx)
 	defer stopMachine(nil)

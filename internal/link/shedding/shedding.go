@@ -4,6 +4,7 @@
 package shedding
 
 import (
+	"encoding/binary"
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
@@ -21,6 +22,9 @@ const (
 	sharedLifetime = 10 * time.Second
 	// minOverloadTime lets a node work off the backlog of a pause, or of a burst, without a loss.
 	minOverloadTime = 50 * time.Millisecond
+	// Full frames fill the socket's buffer within those times, and the kernel then drops the frames of any sender. So maxBufferUsage replaces
+	// all of them. While another tenant segment has frames, maxSharedBufferUsage counts as late, which leaves room for a wait for a core.
+	maxBufferUsage, maxSharedBufferUsage = 0.75, 0.125
 	// The counts halve every decayInterval. So a tenant segment with fewer than 12,800 frames a second stays below minTenantCount.
 	decayInterval, minTenantCount = 10 * time.Millisecond, 256
 	tenantBuckets, senderBuckets  = 256, 2048
@@ -31,6 +35,8 @@ type Layer struct {
 	node.Machine
 	// GetInputDelay returns how long the datagram that is being handled has waited, or zero if its socket has no backlog.
 	GetInputDelay func() time.Duration
+	// GetBufferUsage returns the fraction of the socket's buffer that is in use.
+	GetBufferUsage func() float64
 	// DropCount is the total of dropped frames.
 	DropCount uint64
 
@@ -47,8 +53,11 @@ type usage struct {
 	// lastSender is the counter of the last frame, and sharedUntil follows the last frame that had another.
 	lastSender  *uint32
 	sharedUntil fabric.Instant
-	tenants     [tenantBuckets]struct{ count, maxSenderCount uint32 }
-	senders     [senderBuckets]uint32
+	// lastVNI and tenantsSharedUntil are the same for tenant segments.
+	lastVNI            fabric.VNI
+	tenantsSharedUntil fabric.Instant
+	tenants            [tenantBuckets]struct{ count, maxSenderCount uint32 }
+	senders            [senderBuckets]uint32
 }
 
 func (counts *usage) decay(now fabric.Instant) {
@@ -64,11 +73,9 @@ func (counts *usage) decay(now fabric.Instant) {
 	}
 }
 
-func (counts *usage) getDelayLimit(now fabric.Instant) time.Duration {
-	if now < counts.sharedUntil {
-		return maxDelay
-	}
-	return maxSoleDelay
+func (counts *usage) isQueueTooLong(now fabric.Instant, delay time.Duration, bufferUsage float64) bool {
+	isLate := delay >= maxSoleDelay || now < counts.sharedUntil && delay >= maxDelay || now < counts.tenantsSharedUntil && bufferUsage >= maxSharedBufferUsage
+	return isLate && now.Sub(counts.lateSince) >= minOverloadTime || bufferUsage >= maxBufferUsage
 }
 
 // HandleDatagram implements node.Machine.
@@ -99,16 +106,24 @@ func (layer *Layer) admitDatagram(now fabric.Instant, delay time.Duration, paylo
 		counts.decay(now)
 	}
 	tenantHash, senderKey := packet.Mix(uint64(vni)), uint64(packet.GetSource(frame))
+	if packet.GetSource(frame).IsMulticast() {
+		// The source MAC of a routed frame is the tag of its network.
+		source, _ := packet.GetIPAddresses(frame)
+		ip := source.As16()
+		senderKey = packet.Mix(binary.BigEndian.Uint64(ip[:])) ^ binary.BigEndian.Uint64(ip[8:])
+	}
 	if packet.IsGuestControl(frame) {
 		senderKey = ^senderKey
 	}
 	tenant, sender := &counts.tenants[tenantHash%tenantBuckets], &counts.senders[packet.Mix(tenantHash^senderKey)%senderBuckets]
 	if counts.lastSender != sender && counts.lastSender != nil {
-		counts.sharedUntil = now.Add(sharedLifetime)
+		if counts.sharedUntil = now.Add(sharedLifetime); counts.lastVNI != vni {
+			counts.tenantsSharedUntil = counts.sharedUntil
+		}
 	}
-	counts.lastSender = sender
+	counts.lastSender, counts.lastVNI = sender, vni
 	isBusiest := tenant.count >= max(minTenantCount, counts.maxTenantCount/2) && *sender >= tenant.maxSenderCount/2
-	if isBusiest && delay >= counts.getDelayLimit(now) && now.Sub(counts.lateSince) >= minOverloadTime && !layer.isMonitored(payload) {
+	if isBusiest && counts.isQueueTooLong(now, delay, layer.GetBufferUsage()) && !layer.isMonitored(payload) {
 		return false
 	}
 	tenant.count++

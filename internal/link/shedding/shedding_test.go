@@ -7,6 +7,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 )
 
 const forwardingTime, droppingTime = 4 * time.Microsecond, 200 * time.Nanosecond
@@ -37,10 +38,15 @@ func (machine *countingMachine) HandleDatagram(fabric.Instant, node.Channel, fab
 }
 
 // simulateQueue serves one second of sources in the order of arrival, after a pause. It returns the longest delay of the last half.
-func simulateQueue(pause time.Duration, sources ...*source) (maxDelay time.Duration) {
+func simulateQueue(pause time.Duration, sources ...*source) time.Duration {
+	return simulateBuffer(pause, time.Second, sources...)
+}
+
+// simulateBuffer is simulateQueue with a buffer that sources fill in fillTime.
+func simulateBuffer(pause, fillTime time.Duration, sources ...*source) (maxDelay time.Duration) {
 	var delay time.Duration
 	machine := &countingMachine{}
-	layer := Layer{Machine: machine, GetInputDelay: func() time.Duration { return delay }}
+	layer := Layer{Machine: machine, GetInputDelay: func() time.Duration { return delay }, GetBufferUsage: func() float64 { return float64(delay) / float64(fillTime) }}
 	for now := fabric.Instant(pause); ; {
 		next := sources[0]
 		for _, other := range sources {
@@ -93,5 +99,25 @@ func TestQueueIsShortOnlyWhileItIsShared(t *testing.T) {
 	}
 	if delay := simulateQueue(0, newSource(1, makeUDP(4), 2*time.Microsecond), newSource(2, makeUDP(4), 300*time.Millisecond)); delay > 2*maxDelay {
 		t.Errorf("the delay beside a sparse flow is %v, expected at most %v", delay, 2*maxDelay)
+	}
+}
+
+func TestFloodOfFullFramesLeavesRoomInTheBuffer(t *testing.T) {
+	const fillTime = 8 * time.Millisecond
+	if delay := simulateBuffer(0, fillTime, newSource(1, makeUDP(4), 2*time.Microsecond)); delay >= fillTime {
+		t.Errorf("a sole flood has waited %v, which overflows the buffer", delay)
+	}
+	if delay := simulateBuffer(0, fillTime, newSource(1, makeUDP(4), 2*time.Microsecond), newSource(2, makeUDP(4), 5*time.Millisecond)); delay >= fillTime/4 {
+		t.Errorf("the delay beside another tenant is %v, expected less than %v", delay, fillTime/4)
+	}
+}
+
+func TestRoutedFloodSparesOtherGuestsOfItsNetwork(t *testing.T) {
+	makeRouted := func(ip fabric.IPv4) []byte {
+		return packet.AppendUDP(nil, &packet.UDP{SourceMAC: vrf.NetworkID(1).GetTag(), DestinationMAC: 2, SourceIP: ip})
+	}
+	quiet := newSource(1, makeRouted(6), time.Millisecond)
+	if simulateQueue(0, newSource(1, makeRouted(5), 2*time.Microsecond), quiet); quiet.forwardedCount != quiet.sentCount {
+		t.Errorf("%d of %d frames were forwarded", quiet.forwardedCount, quiet.sentCount)
 	}
 }

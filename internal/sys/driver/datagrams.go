@@ -74,6 +74,7 @@ type receiveBatch struct {
 	// delay is how long the last of them has waited, if hasArrivalTimes.
 	delay           time.Duration
 	hasArrivalTimes bool
+	bufferUsage     float64
 	// meanSize is that of the messages of the last read of the data socket.
 	meanSize int
 }
@@ -117,6 +118,9 @@ func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatc
 		if errno != 0 {
 			driver.counters.receiveErrors.Add(1)
 			continue
+		}
+		if socket == driver.dataFD {
+			driver.measureBuffer(count == limit)
 		}
 		if size := driver.splitMessages(channel, count); socket == driver.dataFD {
 			batch.meanSize = size / count

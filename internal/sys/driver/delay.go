@@ -37,3 +37,16 @@ func (driver *Driver) enableArrivalTimes() {
 
 // GetInputDelay returns how long the datagram that the machine is handling has waited in its socket, or zero if that is unknown.
 func (driver *Driver) GetInputDelay() time.Duration { return driver.receiver.delay }
+
+// measureBuffer follows a read of the data socket. hasBacklog means that it may have left datagrams.
+func (driver *Driver) measureBuffer(hasBacklog bool) {
+	var memory [unix.SK_MEMINFO_VARS]uint32
+	if size := uint32(unsafe.Sizeof(memory)); hasBacklog {
+		// After a failure the buffer counts as empty.
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(driver.dataFD), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	}
+	driver.receiver.bufferUsage = float64(memory[unix.SK_MEMINFO_RMEM_ALLOC]) / float64(max(1, memory[unix.SK_MEMINFO_RCVBUF]))
+}
+
+// GetBufferUsage returns the fraction of the data socket's buffer that was in use after its last read.
+func (driver *Driver) GetBufferUsage() float64 { return driver.receiver.bufferUsage }

@@ -30,6 +30,8 @@ type DeviceReader struct {
 
 	// backlogSince is sentAfter of the frames that the last read has left, or zero.
 	backlogSince fabric.Instant
+	// excessCount is the number of frames that offloaded reads have taken beyond the device's share. Its next polls repay them.
+	excessCount int
 }
 
 // deviceTable holds the TAP devices, whose frames start with a virtio_net_hdr.
@@ -37,7 +39,9 @@ type deviceTable struct {
 	readers map[int]*DeviceReader
 	// backlogCounts has the number of readers with a backlogSince.
 	backlogCounts map[fabric.VNI]int
-	output        deviceOutput
+	// frameCounts has the frames that the current poll has read.
+	frameCounts map[fabric.VNI]int
+	output      deviceOutput
 }
 
 func (table *deviceTable) setBacklog(reader *DeviceReader, since fabric.Instant) {
@@ -60,7 +64,7 @@ func (driver *Driver) WatchDevice(descriptor int, reader DeviceReader) error {
 	}
 	table := &driver.devices
 	if table.readers == nil {
-		table.readers, table.backlogCounts = map[int]*DeviceReader{}, map[fabric.VNI]int{}
+		table.readers, table.backlogCounts, table.frameCounts = map[int]*DeviceReader{}, map[fabric.VNI]int{}, map[fabric.VNI]int{}
 	}
 	table.readers[descriptor] = &reader
 	return nil
@@ -83,10 +87,17 @@ func (driver *Driver) readDevice(descriptor int) {
 		return
 	}
 	buffer, sentAfter := driver.receiver.getSlot(0), cmp.Or(reader.backlogSince, driver.loop.completePollAt)
-	readLimit := max(1, maxReadsPerPoll/max(1, table.backlogCounts[reader.VNI]))
-	for readCount, frameCount := 0, 0; readCount < readLimit && frameCount < readLimit*framesPerRead; readCount++ {
+	backlogCount := max(1, table.backlogCounts[reader.VNI])
+	readLimit := max(1, maxReadsPerPoll/backlogCount)
+	frameLimit, frameCount := readLimit*framesPerRead, reader.excessCount
+	// The devices' excesses could all fall into one poll. On average they keep their shares, so at least every other poll reads each device.
+	if table.frameCounts[reader.VNI] >= 2*frameLimit*backlogCount {
+		readLimit = 0
+	}
+	for readCount := 0; readCount < readLimit && frameCount < frameLimit; readCount++ {
 		size, errno := transferFrame(unix.SYS_READ, descriptor, buffer)
 		if errno != 0 {
+			reader.excessCount = 0
 			if table.setBacklog(reader, 0); errno != unix.EAGAIN {
 				driver.UnwatchDevice(descriptor)
 				reader.HandleError(errno)
@@ -100,10 +111,11 @@ func (driver *Driver) readDevice(descriptor int) {
 			}
 			isFurtherSegment = reader.ForwardSegment != nil
 		})
+		table.frameCounts[reader.VNI] += count
 		if frameCount += count; count == 0 {
 			driver.counters.receiveErrors.Add(1)
 		}
 	}
-	driver.loop.hasPendingWork = true
+	driver.loop.hasPendingWork, reader.excessCount = true, max(0, frameCount-frameLimit)
 	table.setBacklog(reader, sentAfter)
 }

@@ -185,6 +185,7 @@ func (driver *Driver) pollInput(polledAt fabric.Instant) error {
 			}
 		}
 	}
+	clear(driver.devices.frameCounts)
 	if eventCount < maxEventsPerPoll {
 		driver.loop.completePollAt = polledAt
 	}
