@@ -20,6 +20,5 @@ A model read the documentation and the code of 0.3 for defaults that lose, leak 
 |---|---|---|
 | A port without `--ips` may use any IP of its tenant segment | restrict every port | That is a Linux bridge's behavior, and stays within one tenant. DHCP clients, routers and service IPs depend on it, and the fabric cannot know their addresses |
 | A link without `segments` permits every tenant segment | require the key | No guest chooses its VNI: the attach does, which only the rack process's user or an operator can call. An orchestrator that places any tenant on any host would write `all` everywhere, and every existing file would stop loading. The key limits a compromised hypervisor, and the threat model says so |
-| A rack process listens beyond loopback without `insecure` | require that key | The key would protect nothing: with `tls`, the switches' UDP ports are as open. Each existing rack file would fail at its upgrade, and users would learn to set a key that also turns off the requirement of TLS elsewhere. This is no safe default, and the README lists it. Its fix is to authenticate the datagrams |
 | A VM is unmanaged without `--managed` | managed | The promises hold for both kinds. A managed attach takes the address at once, so a program that attaches a migration's destination early, as 0.3 permits for an unmanaged VM, would cut its guest off until that sends again. The address of a deleted unmanaged VM only draws frames to a rack that drops them |
 | `retire` also applies the inventory's other edits | refuse while `config diff` shows one | The procedure needs such an edit: a rack whose switches are all dead must first get another. The edits pass the checks of `config apply` before anything is retired, and the file is the operator's stated goal |

@@ -18,7 +18,7 @@ func TestBothEndsFollowTheCarrierOfAVeth(t *testing.T) {
 	nodes.startNode("reflector", "reflector", reflectorConfig+"insecure: true\n")
 	nodes.startSwitch(1, "insecure: true\nlinks: [{rack: 1, address: \"192.0.2.2:1900\"}]")
 	nodes.underlay = rackHost
-	nodes.startNode("rack", "rack1", "listen: 192.0.2.2:1900\nracks: [{id: 1, switches: [{router_id: 10.0.0.1, address: \"HOST:1800\"}]}]")
+	nodes.startNode("rack", "rack1", "listen: 192.0.2.2:1900\ninsecure: true\nracks: [{id: 1, switches: [{router_id: 10.0.0.1, address: \"HOST:1800\"}]}]")
 	nodes.waitUntilSettled("rack1")
 
 	// The rack loses the carrier, and the switch its route.

@@ -58,9 +58,11 @@ reflectors: [{router_id: 10.255.0.1, address: "HOST:1790"}]
 links: [%s]`, index+1, link))
 	}
 	network.startNode("rack", "rack2", `listen: 192.0.2.13:1900
+insecure: true
 racks: [{id: 2, switches: [{router_id: 10.0.0.3, address: "192.0.2.13:1800"}]}]`)
 	network.underlay = network.rackHost
 	network.startNode("rack", "rack1", `listen: 203.0.113.1:1900
+insecure: true
 racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "192.0.2.11:1800"}, {router_id: 10.0.0.2, address: "192.0.2.12:1800"}]}]`)
 	network.waitUntilSettled("rack1", "rack2")
 	return network.addFabricGuest(1, 1), network.addFabricGuest(2, 2)

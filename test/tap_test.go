@@ -32,6 +32,7 @@ func (nodes *testFabric) startTwoRacksWith(settings string) (switches [2]*exec.C
 func (nodes *testFabric) startRack(id int) {
 	nodes.startNode("rack", fmt.Sprint("rack", id), fmt.Sprintf(`
 listen: HOST:%d
+insecure: true
 racks: [{id: %d, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}]}]`, 1898+2*id, id))
 }
 

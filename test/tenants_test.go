@@ -16,9 +16,9 @@ func TestTwoTenantsBehindFRRWithTLSSurviveRestarts(t *testing.T) {
 	requirePrograms(t, zebraPath, bgpdPath, "vtysh", "nstat")
 	nodes := newGatewayFabric(t, "")
 	nodes.expectCommand("cert --reflector 10.255.0.1 --switch 10.0.0.1,10.0.0.2", 0, "")
-	nodes.reflectorText = reflectorConfig + reflectorTLS + strings.Replace(readExample(t, "# reflector.yaml"), "[100]", "[100-101]", 1)
+	nodes.reflectorText = reflectorConfig + reflectorTLS + "sealing: off\n" + strings.Replace(readExample(t, "# reflector.yaml"), "[100]", "[100-101]", 1)
 	startSwitch := func(index int) {
-		nodes.startSwitch(index, fmt.Sprintf("tls: {ca: pki/ca.crt, certificate: pki/switch-10.0.0.%d.pem}\nvxlan: true\n%s", index, bothLinks))
+		nodes.startSwitch(index, fmt.Sprintf("tls: {ca: pki/ca.crt, certificate: pki/switch-10.0.0.%d.pem}\nsealing: off\nvxlan: true\n%s", index, bothLinks))
 	}
 	host, devices := nodes.addUnderlayHost(20), readExample(t, "# Linux devices")
 	host.runScript(devices + strings.NewReplacer("100", "101", "route add", "route replace").Replace(devices))

@@ -106,10 +106,19 @@ func (check *validator) requireLimit(path string, value int) {
 	check.require(value >= 1 && value <= MaxLimit, path, "%d is out of range: expected 1 to %d", value, MaxLimit)
 }
 
-func (check *validator) requireTLS(router *Router, listen fabric.Endpoint, hasFabricPeers bool) {
+// requireSealingMode keeps a node from accepting unsealed datagrams beyond loopback only because its file omits the setting.
+func (check *validator) requireSealingMode(process *Process, isExempt bool) {
+	check.require(isExempt || process.Sealing.Mode != "" || process.Listen.IP.Addr().IsLoopback(), "listen",
+		"%v is not a loopback address, so datagrams must be authenticated: set tls and sealing: require (see 'evpn cert --help'), "+
+			"or accept unsealed ones with sealing: off or insecure: true", process.Listen.IP)
+}
+
+func (check *validator) requireTLS(router *Router, process *Process, hasFabricPeers bool) {
+	listen := process.Listen
 	if router.TLS.IsEnabled() {
 		check.require(router.TLS.CA != "", "tls.ca", "required: expected the authority's certificate file")
 		check.require(router.TLS.Certificate != "", "tls.certificate", "required: expected the file of this node's certificate and key")
+		check.requireSealingMode(process, router.IsInsecure || !hasFabricPeers)
 	} else {
 		check.require(!hasFabricPeers || !router.RequiresAuthentication(listen), "listen",
 			"%v is not a loopback address, so peers must be authenticated: set tls (see 'evpn cert --help'), or insecure: true", listen.IP)
@@ -121,7 +130,7 @@ func (check *validator) requireReflectorSecurity(reflector *Reflector) {
 	check.require(peerCount <= MaxListLength, "switches", "mesh and switches have %d entries, the limit is %d", peerCount, MaxListLength)
 	check.requireLimit("limits.addresses_per_rack", reflector.Limits.AddressesPerRack)
 	check.requireLimit("limits.paths_per_speaker", reflector.Limits.PathsPerSpeaker)
-	check.requireTLS(&reflector.Router, reflector.Listen, peerCount > 0)
+	check.requireTLS(&reflector.Router, &reflector.Process, peerCount > 0)
 	for index, key := range reflector.MD5Keys {
 		path := fmt.Sprintf("tcp_md5[%d]", index)
 		check.require(key.Prefix.Addr().Is4(), path+".prefix", "required: expected an IPv4 prefix")
@@ -146,7 +155,7 @@ func (check *validator) requireSwitchSecurity(edge *Switch) {
 	check.requireLimit("limits.addresses_per_rack", edge.Limits.AddressesPerRack)
 	check.requireLimit("limits.learning_rate", edge.Limits.LearningRate)
 	check.requireLimit("limits.broadcast_rate", edge.Limits.BroadcastRate)
-	check.requireTLS(&edge.Router, edge.Listen, true)
+	check.requireTLS(&edge.Router, &edge.Process, true)
 	for index, link := range edge.Links {
 		check.requireVNIRanges(fmt.Sprintf("links[%d].segments", index), link.Segments)
 	}

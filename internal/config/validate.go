@@ -175,6 +175,7 @@ func (host *RackHost) Validate(newError ErrorFunc) error {
 	check.requireUnderlayMTU(host.UnderlayMTU)
 	check.requireAdminListen(&host.Process, host.TLS)
 	check.requireSealing(&host.Process, host.TLS)
+	check.requireSealingMode(&host.Process, host.IsInsecure)
 	check.require(len(host.Racks) > 0, "racks", "required: expected at least one rack")
 	for index, rack := range host.Racks {
 		path := fmt.Sprintf("racks[%d]", index)

@@ -78,7 +78,7 @@ func (bridge *bridge) runFanOut(now fabric.Instant, rack *rack, current *fanOut)
 	// A port that has a virtual MAC must get the frames that another rack sends from it: they end its role as VRRP master.
 	for _, port := range rack.ports.byVNI[current.vni] {
 		owner := rack.vms.findActive(port.key)
-		// A guest that has migrated here since sentAt may have had the frame in its previous rack.
+		// A guest that has migrated here since sentAt may have had the frame in its previous rack. A new one may be the next tenant.
 		isForOwner := owner != nil && port.key.MAC != source && port.migratedAt <= current.sentAt
 		if port != current.ingress && port.lentVM == nil && (isForOwner || owner == nil && rack.hasLiveVirtualMAC(port)) {
 			if bridge.writeToPort(port, current.frame); isForOwner && claim.Kind == packet.ClaimByAnnouncement {

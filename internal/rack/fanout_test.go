@@ -42,7 +42,7 @@ func TestBurstOfBroadcastsIsPacedAndTakesTurns(t *testing.T) {
 	}
 }
 
-func TestMigratedGuestGetsNoBroadcastFromBeforeItsArrival(t *testing.T) {
+func TestGuestGetsNoBroadcastFromBeforeItsArrival(t *testing.T) {
 	vm := makeVM(1, true)
 	for name, test := range map[string]struct {
 		arrival       Arrival
@@ -50,7 +50,8 @@ func TestMigratedGuestGetsNoBroadcastFromBeforeItsArrival(t *testing.T) {
 	}{
 		"prepared": {Arrival{VM: vm, State: api.VMInactive}, 2},
 		"moved":    {Arrival{VM: vm, IsMigration: true}, 2},
-		"booted":   {Arrival{VM: vm}, 3},
+		"booted":   {Arrival{VM: vm}, 2},
+		"restored": {Arrival{VM: vm, IsRestored: true}, 3},
 	} {
 		f, port := newPortFixture(t, test.arrival)
 		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindHoldover, ReceivedAt: racktest.WallClock})

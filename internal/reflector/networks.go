@@ -95,13 +95,18 @@ func (service *networkService) handleMessage(now fabric.Instant, p *peer, messag
 }
 
 // receiveRecords takes any record of a switch as a copy at the start of its session, and while the mesh is incomplete.
-// Otherwise it takes only the declarations of its racks.
+// Otherwise it takes only the declarations of its racks, and the revocation of a subnet.
 func (service *networkService) receiveRecords(p *peer, message *wire.NetworkRecords) {
 	r := service.reflector
 	acceptsAll := p.neighbor != nil || p.networks.IsAnswerAwaited() || !r.feed.isMeshComplete()
 	for _, record := range message.Records {
 		if acceptsAll || record.Kind == vrf.KindDeclaration && p.replica.Racks.Contains(fabric.RackID(record.Owner)) {
 			service.applyRecord(record, p.neighbor == nil)
+		} else if current := service.table.Get(record.Key); record.Kind == vrf.KindSubnet && record.IsWithdrawn() && current != nil && current.Sequence >= record.Sequence {
+			if record.Supersedes(current) {
+				r.logger.Warn("removed a subnet that a rack knows to have left its network", "vni", record.Index, "network", vrf.NetworkID(record.Owner), "switch", p.id)
+			}
+			service.applyRecord(record, true)
 		} else {
 			r.counters.RefusedRoutes++
 		}

@@ -208,3 +208,16 @@ func TestReassignmentRequiresRemovalAtEverySwitch(t *testing.T) {
 		})
 	}
 }
+
+func TestSwitchMayOnlyRevokeASubnet(t *testing.T) {
+	f := newReleaseFixture()
+	table := f.reflector.GetNetworks()
+	subnet := table.Get(vrf.GetSubnetKey(1, reassignedVNI))
+	f.send(f.first, &wire.NetworkRecords{Records: []*vrf.Record{{Key: subnet.Key, Sequence: subnet.Sequence + 1}, table.Get(vrf.GetNetworkKey(1)).MakeRevocation()}})
+	if table.FindSubnet(reassignedVNI) == nil {
+		t.Fatal("a switch has removed a network, or a later version of a subnet")
+	}
+	if f.send(f.first, &wire.NetworkRecords{Records: []*vrf.Record{subnet.MakeRevocation()}}); table.FindSubnet(reassignedVNI) != nil {
+		t.Error("the subnet is routed after its revocation")
+	}
+}

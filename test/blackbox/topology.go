@@ -132,6 +132,8 @@ func renderConfiguration(record *Record, node int) (subcommand, text string) {
 	writeLine("listen: %s:%d\nadmin: admin.sock", formatNodeIP(node), dataPort)
 	if options.HasSealing && !options.IsNegativeControl {
 		writeLine("sealing: require")
+	} else {
+		writeLine("sealing: off")
 	}
 	if options.HasSealing || options.HasTLS && node < firstRack {
 		writeLine("tls: {ca: ../pki/ca.crt, certificate: ../pki/%s-%s.pem}", getRoleName(node), formatNodeIP(node))

@@ -106,6 +106,16 @@ func (key Key) getConfirmationKey() Key {
 	return Key{Kind: KindConfirmation, Owner: key.Owner, Index: key.Index}
 }
 
+// MakeRevocation returns the tombstone that supersedes record, a live one, and no later version: it has the same sequence, and the lower encoding.
+func (record *Record) MakeRevocation() *Record {
+	return &Record{Key: record.Key, Sequence: record.Sequence}
+}
+
+// Contradicts reports whether state is a later one than other, in which the VNI has left the network of other.
+func (state *SubnetState) Contradicts(other *SubnetState) bool {
+	return state.Version > other.Version && state.Network != other.Network && other.Network != 0
+}
+
 // Supersedes reports whether record replaces other, a record with the same key. The order is total.
 func (record *Record) Supersedes(other *Record) bool {
 	if record.Sequence != other.Sequence {

@@ -51,6 +51,7 @@ func (r *Router) ReceiveReport(now fabric.Instant, l *links.Link, p *packet.Pack
 		switch entry := entry.(type) {
 		case vrf.SubnetState:
 			answers = r.compareSubnet(l, &entry, answers)
+			records = r.withdrawOutdatedSubnet(l, &entry, records)
 		case vrf.SlotDigests:
 			answers = r.compareDigests(l, entry, answers)
 		case vrf.Slot:
@@ -71,7 +72,7 @@ func (r *Router) compareSubnet(l *links.Link, reported *vrf.SubnetState, answers
 	// The lack of a recent version is no sign that the fabric has lost its records.
 	mayBeInFlight := own.Version == 0 && time.Duration(r.Clock.Read(r.ExchangedAt)-fabric.Timestamp(reported.Version)).Abs() < maxFeedLag
 	own.IsCurrent = r.HasTable && r.IsMeshComplete() && !mayBeInFlight
-	if reported.Version > max(own.Version, r.racks.contradicted[own.VNI]) && reported.Network != own.Network && own.Network != 0 {
+	if reported.Contradicts(&own) && reported.Version > r.racks.contradicted[own.VNI] {
 		if r.racks.contradicted == nil {
 			r.racks.contradicted = map[fabric.VNI]fabric.Sequence{}
 		}
@@ -82,6 +83,16 @@ func (r *Router) compareSubnet(l *links.Link, reported *vrf.SubnetState, answers
 		return answers
 	}
 	return append(answers, own)
+}
+
+// withdrawOutdatedSubnet tells the reflectors of a subnet that the rack of l knows to have left its network. They lack that change after a restore.
+// Otherwise their later record supersedes the tombstone.
+func (r *Router) withdrawOutdatedSubnet(l *links.Link, reported *vrf.SubnetState, records []*vrf.Record) []*vrf.Record {
+	own := r.Networks.GetSubnetState(reported.VNI)
+	if !r.IsOnline || !l.IsPermitted(own.VNI) || !reported.Contradicts(&own) {
+		return records
+	}
+	return append(records, r.Networks.Get(vrf.GetSubnetKey(own.Network, own.VNI)).MakeRevocation())
 }
 
 func (r *Router) compareDigests(l *links.Link, reported vrf.SlotDigests, answers []vrf.LinkEntry) []vrf.LinkEntry {

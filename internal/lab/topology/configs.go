@@ -60,7 +60,7 @@ func (topology *Topology) BuildSwitchConfig(id NodeID) config.Switch {
 // BuildRackHostConfig returns the configuration of rack host id, without paths or lab settings.
 // It lists no VMs: in a lab the workload takes them from Topology.VMs.
 func (topology *Topology) BuildRackHostConfig(id NodeID) config.RackHost {
-	result := config.RackHost{Process: topology.buildProcess(id), UnderlayMTU: config.DefaultUnderlayMTU}
+	result := config.RackHost{Process: topology.buildProcess(id), UnderlayMTU: config.DefaultUnderlayMTU, IsInsecure: topology.buildRouter(id).IsInsecure}
 	for _, rackID := range topology.Nodes[id].Racks {
 		rack := config.Rack{ID: rackID}
 		for _, switchID := range topology.GetRack(rackID).Switches {

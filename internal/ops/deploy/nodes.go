@@ -130,7 +130,10 @@ func (source *Inventory) buildNodes() []memberConfig {
 	}
 	for _, entry := range source.RackProcesses {
 		member := members[len(nodes)]
-		host := &config.RackHost{Process: source.buildProcess(member), TLS: source.buildTLS(member), DataDir: source.getDataDirectory(member), UnderlayMTU: source.UnderlayMTU}
+		host := &config.RackHost{
+			Process: source.buildProcess(member), TLS: source.buildTLS(member), DataDir: source.getDataDirectory(member), UnderlayMTU: source.UnderlayMTU,
+			IsInsecure: source.IsInsecure && !member.Listen.IP.Addr().IsLoopback(),
+		}
 		for rackIndex, current := range entry.Racks {
 			settings := config.Rack{ID: current.ID, VMs: current.VMs}
 			for _, name := range current.Switches {
