@@ -93,13 +93,14 @@ func (session *Session) SetDiagnostic(diagnostic Diagnostic) {
 	}
 }
 
-// SetAdminDown enters state AdminDown, or leaves it for state Down.
+// SetAdminDown enters state AdminDown, or leaves it for state Down under a new discriminator.
 func (session *Session) SetAdminDown(isAdminDown bool) {
 	switch {
 	case isAdminDown && session.state != AdminDown:
 		session.downDiagnostic = AdministrativelyDown
 		session.setState(AdminDown)
 	case !isAdminDown && session.state == AdminDown:
+		session.RenewDiscriminator()
 		session.setState(Down)
 	}
 }
@@ -144,9 +145,10 @@ func (session *Session) IsFromPeer(packet *Packet) bool {
 }
 
 // Receive applies a packet that Decode accepted (RFC 5880 section 6.8.6). It ignores a packet whose
-// Your Discriminator names another session.
+// Your Discriminator names another session, and an AdminDown that a later packet has overtaken.
 func (session *Session) Receive(now fabric.Instant, packet *Packet) Transition {
-	if packet.YourDiscriminator != 0 && packet.YourDiscriminator != session.discriminator {
+	isOvertaken := packet.State == AdminDown && session.state >= Init && packet.MyDiscriminator.GetSuccessor() == session.remoteDiscriminator
+	if isOvertaken || packet.YourDiscriminator != 0 && packet.YourDiscriminator != session.discriminator {
 		return Unchanged
 	}
 	session.remoteDiscriminator, session.deferredAt = packet.MyDiscriminator, 0

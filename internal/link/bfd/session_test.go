@@ -226,3 +226,15 @@ func TestSessionDoesNotAllocate(t *testing.T) {
 		t.Errorf("%v allocations for each packet, expected 0", count)
 	}
 }
+
+func TestOvertakenAdminDownFailsNeitherEnd(t *testing.T) {
+	pair := &sessionPair{t: t, now: start, sessions: [2]Session{NewSession(1, interval), NewSession(2, interval)}}
+	pair.sessions[0].SetAdminDown(true)
+	pair.runFor(interval)
+	delayed := takePacket(t, &pair.sessions[0], pair.now)
+	pair.sessions[0].SetAdminDown(false)
+	pair.runFor(0)
+	pair.recordTransition(1, pair.sessions[1].Receive(pair.now, &delayed))
+	pair.runFor(4 * interval)
+	pair.expectTransitions([]Transition{CameUp}, []Transition{CameUp})
+}
