@@ -171,6 +171,8 @@ type DepartureRequest struct {
 	TargetRack fabric.RackID `json:"to_rack"`
 	// ShouldCloseDevice makes BeginMigration close the VM's device instead of handing it over open.
 	ShouldCloseDevice bool `json:"close_device,omitempty"`
+	// AllowsSuperseded lets BeginMigration move a superseded port with a device, whose MAC a port of TargetRack lists, as in a bond.
+	AllowsSuperseded bool `json:"allow_superseded,omitempty"`
 	// IsRefused tells AbortMigration that the destination has refused the VM, or has not received it.
 	IsRefused bool `json:"refused,omitempty"`
 }

@@ -57,6 +57,10 @@ func (migration Migration) Move(ctx context.Context) (api.VM, error) {
 		return api.VM{}, fmt.Errorf("the VM has not moved: %w", err)
 	}
 	offer, err := callUninterrupted(ctx, api.BeginMigration, source, request)
+	if api.GetErrorCode(err) == api.CodeWrongState && migration.isListedAtDestination(ctx) {
+		request.AllowsSuperseded = true
+		offer, err = callUninterrupted(ctx, api.BeginMigration, source, request)
+	}
 	switch {
 	case api.GetErrorCode(err) == api.CodeNotFound && previous != nil && previous.State.IsActive():
 		// The source has ended the migration that this call repeats.
@@ -88,6 +92,13 @@ func (migration Migration) Move(ctx context.Context) (api.VM, error) {
 		err = errors.Join(err, migration.detachAbortedOffer(ctx, &offer))
 	}
 	return vm, fmt.Errorf("the VM stays in rack %d: %w", name.Rack, err)
+}
+
+// isListedAtDestination reports whether an active port of the target rack lists the VM's MAC, as the other port of a bond does.
+func (migration Migration) isListedAtDestination(ctx context.Context) bool {
+	// After an error, the source's refusal stands.
+	list, _ := migration.Destination.ListVMs(ctx, api.VMFilter{Rack: migration.TargetRack, VNI: migration.VM.VNI})
+	return slices.ContainsFunc(list, func(port api.VMStatus) bool { return port.State.IsActive() && slices.Contains(port.MACs, migration.VM.MAC) })
 }
 
 // detachAbortedOffer follows the abort of offer, whose attach had no response. A destination that restarts after the
@@ -222,7 +233,14 @@ func (migration Migration) Cancel(ctx context.Context) (api.VM, error) {
 		if source, err := migration.Source.FindVM(ctx, migration.VM); err != nil || source == nil {
 			return api.VM{}, cmp.Or(err, migration.newUnknownVMError())
 		}
-		_, detachErr = migration.Destination.DetachVM(ctx, api.DetachRequest{VMName: migration.getTargetName(), IsMigration: true, IsMissingOK: true})
+		// A silent destination must leave time for the source.
+		timeout := stepTimeout
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			timeout = min(timeout, time.Until(deadline)/2)
+		}
+		detachCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		_, detachErr = migration.Destination.DetachVM(detachCtx, api.DetachRequest{VMName: migration.getTargetName(), IsMigration: true, IsMissingOK: true})
 	}
 	// The guest needs its frames also if the destination has failed.
 	vm, err := api.ActivateVM.Call(ctx, migration.Source, migration.VM)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/api"
@@ -53,7 +54,7 @@ func Watch(ctx context.Context, reflectors []*Client, options WatchOptions, hand
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	w := watcher{reflectors: reflectors, options: options, index: -1, table: watchTable{entries: map[fabric.Key]watchEntry{}}}
+	w := watcher{reflectors: reflectors, options: options, index: -1, refusedAt: make([]time.Time, len(reflectors)), table: watchTable{entries: map[fabric.Key]watchEntry{}}}
 	w.table.emit = func(state api.AddressState) error {
 		err := handle(state)
 		if err != nil {
@@ -87,17 +88,21 @@ type watcher struct {
 	// index is that of the present reflector, or -1. cursor is empty until its listing has ended.
 	index  int
 	cursor string
+	// refusedAt is that of reflectorSelector.
+	refusedAt []time.Time
 	// incompleteCause is the last argument of OnIncomplete since the listing.
 	incompleteCause error
 }
 
 // followReflector returns the error that has ended one stream. previousErr has ended the last one.
 func (w *watcher) followReflector(ctx context.Context, previousErr error) (err error) {
-	selector := reflectorSelector{w.reflectors, w.options.VNI}
+	selector := reflectorSelector{w.reflectors, w.options.VNI, slices.Clone(w.refusedAt)}
 	better, isSelected := errors.AsType[betterReflectorError](previousErr)
 	index := better.index
 	if !isSelected {
 		if index, err = selector.selectReflector(ctx, w.index); err != nil {
+			// A reflector that has refused is the only candidate.
+			clear(w.refusedAt)
 			return err
 		}
 	}
@@ -129,6 +134,8 @@ func (w *watcher) followReflector(ctx context.Context, previousErr error) (err e
 	})
 	if api.GetErrorCode(err) == api.CodeCursorExpired {
 		w.cursor = ""
+	} else if isFirstEvent {
+		w.refusedAt[index] = time.Now()
 	}
 	return err
 }

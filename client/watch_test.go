@@ -114,3 +114,19 @@ func TestWatchReportsIncompleteReflectorAndMovesToDistantOne(t *testing.T) {
 		}
 	}
 }
+
+func TestWatchLeavesReflectorAtItsLimitOfStreams(t *testing.T) {
+	full, errFinished, failureCount := startMockNode(t), errors.New("finished"), 0
+	handleConstant(full, api.GetStatus, api.Status{Role: api.RoleReflector, IsServing: true, Detail: []byte(`{"reachable_switches": 1}`)}, nil)
+	handleConstant(full, api.Operation[api.WatchRequest, api.Empty](api.WatchAddresses), api.Empty{}, api.Errorf(api.CodeBusy, "busy"))
+	other := startWatchedNode(t, api.Status{}, 0, newEvent(api.EventRecord, 1, 1, 1))
+	err := Watch(t.Context(), []*Client{full.client, other}, WatchOptions{ShouldList: true, OnError: func(err error) error {
+		if failureCount++; failureCount > 1 {
+			return err
+		}
+		return nil
+	}}, func(api.AddressState) error { return errFinished })
+	if !errors.Is(err, errFinished) {
+		t.Errorf("the error is %v, expected the record of the other reflector after one refusal", err)
+	}
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,7 +18,11 @@ const (
 	selectionDelay = 200 * time.Millisecond
 	// reselectionInterval is the shortest time between two searches for a better reflector.
 	reselectionInterval = time.Second
+	// refusalDuration is how long a reflector is avoided after a stream without any event, as at its limit of streams.
+	refusalDuration = 10 * time.Second
 )
+
+var errRefusedStream = errors.New("the reflector has refused a stream")
 
 // betterReflectorError ends a stream in favor of the reflector with index.
 type betterReflectorError struct{ index int }
@@ -28,6 +33,8 @@ func (betterReflectorError) Error() string { return "another reflector has a mor
 type reflectorSelector struct {
 	reflectors []*Client
 	vni        fabric.VNI
+	// refusedAt has the time of each reflector's last refusal.
+	refusedAt []time.Time
 }
 
 // reflectorRank is the answer of one reflector. The counts are valid without err.
@@ -46,6 +53,10 @@ func (selector reflectorSelector) queryRanks(ctx context.Context) <-chan reflect
 	ranks := make(chan reflectorRank, len(selector.reflectors))
 	for index, reflector := range selector.reflectors {
 		go func() {
+			if time.Since(selector.refusedAt[index]) < refusalDuration {
+				ranks <- reflectorRank{index: index, err: errRefusedStream}
+				return
+			}
 			ctx, cancel := context.WithTimeout(ctx, watchIdleTimeout)
 			defer cancel()
 			status, err := reflector.GetStatus(ctx)

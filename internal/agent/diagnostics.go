@@ -15,6 +15,9 @@ import (
 // A guest is probed guestProbeCount times, so that one lost frame does not count as silence.
 const guestProbeCount, guestProbeInterval = 2, 200 * time.Millisecond
 
+// listBatchSize is the number of VMs that one step of the loop describes.
+const listBatchSize = 1024
+
 // diagnostics serves the operations that only observe the ports of an agent.
 type diagnostics struct{ *Agent }
 
@@ -27,20 +30,36 @@ func (agent *Agent) ListVMs(ctx context.Context, filter api.VMFilter) ([]api.VMS
 	return list, err
 }
 
+func compareNames(left, right api.VMName) int {
+	return cmp.Or(cmp.Compare(left.Rack, right.Rack), cmp.Compare(left.VNI, right.VNI), cmp.Compare(left.MAC, right.MAC))
+}
+
+// describePorts returns the VMs in the order of their racks, VNIs and MACs. It omits one that leaves meanwhile.
+func (agent diagnostics) describePorts(ctx context.Context, filter api.VMFilter) ([]api.VMStatus, error) {
+	names, err := callOnLoop(agent.loop, func(fabric.Instant) ([]api.VMName, error) {
+		return slices.DeleteFunc(agent.host.ListVMNames(filter), func(name api.VMName) bool {
+			return filter.PortName != "" && agent.portNames[portNameKey{name.Rack, filter.PortName}] != name
+		}), nil
+	})
+	names = slices.DeleteFunc(names, func(name api.VMName) bool { return !admin.PermitsRack(ctx, name.Rack) })
+	slices.SortFunc(names, compareNames)
+	list := make([]api.VMStatus, 0, len(names))
+	for batch := range slices.Chunk(names, listBatchSize) {
+		err = cmp.Or(err, agent.loop.Do(func(now fabric.Instant) {
+			for _, name := range batch {
+				if status, err := agent.host.GetVM(name.Rack, name.GetKey()); err == nil {
+					list = append(list, agent.describeVM(&status))
+					list[len(list)-1].Port = rack.Diagnostics{Host: agent.host}.GetPortStatus(now, name)
+				}
+			}
+		}))
+	}
+	return list, err
+}
+
 // listPorts saves each state before it reports it. It reports one that cannot be saved too, because that is logged.
 func (agent diagnostics) listPorts(ctx context.Context, filter api.VMFilter) ([]api.VMStatus, error) {
-	list, err := callOnLoop(agent.loop, func(now fabric.Instant) ([]api.VMStatus, error) {
-		list := []api.VMStatus{}
-		for _, status := range agent.host.ListVMs(func(id fabric.RackID, key fabric.Key) bool {
-			name := api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC}
-			return filter.Matches(name) && admin.PermitsRack(ctx, id) && (filter.PortName == "" || agent.portNames[portNameKey{id, filter.PortName}] == name)
-		}) {
-			described := agent.describeVM(&status)
-			described.Port = rack.Diagnostics{Host: agent.host}.GetPortStatus(now, described.GetName())
-			list = append(list, described)
-		}
-		return list, nil
-	})
+	list, err := agent.describePorts(ctx, filter)
 	var keys []string
 	for _, status := range list {
 		err, keys = cmp.Or(err, agent.lockAndPutChanges(ctx, status.GetName())), append(keys, formatRecordKey(status.GetName()))
@@ -61,9 +80,7 @@ func (agent diagnostics) listOpenMigrations(ctx context.Context, filter api.VMFi
 				list = append(list, api.DepartureRequest{VMName: name, TargetRack: detached.Offer.Rack})
 			}
 		}
-		slices.SortFunc(list, func(left, right api.DepartureRequest) int {
-			return cmp.Or(cmp.Compare(left.Rack, right.Rack), cmp.Compare(left.VNI, right.VNI), cmp.Compare(left.MAC, right.MAC))
-		})
+		slices.SortFunc(list, func(left, right api.DepartureRequest) int { return compareNames(left.VMName, right.VMName) })
 		return list, nil
 	})
 }

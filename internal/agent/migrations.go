@@ -112,6 +112,7 @@ func (agent *Agent) BeginMigration(ctx context.Context, request api.DepartureReq
 	case snapshot.state == api.VMSuperseded && !hasDevice(&snapshot.saved.VM) && snapshot.findOffer(request.TargetRack) != nil:
 		// The destination has announced the VM since its return.
 		return *snapshot.findOffer(request.TargetRack), nil
+	case snapshot.state == api.VMSuperseded && hasDevice(&snapshot.saved.VM) && request.AllowsSuperseded:
 	case !snapshot.state.IsActive():
 		return api.VM{}, wrapVMError(name, api.Errorf(api.CodeWrongState, "its state is %s, expected a VM that runs in this rack", snapshot.state))
 	}
@@ -219,7 +220,10 @@ func (agent *Agent) AbortMigration(_ context.Context, request api.DepartureReque
 	}
 	origin := &resumed.origin
 	origin.ReturnedFrom = openMigration{}
-	if origin.State, origin.IsMigration = api.VMPending, true; !request.IsRefused {
+	if snapshot.attached == nil && origin.State == api.VMSuperseded {
+		// It has had no address to return to.
+		resumed.abortedOffer, resumed.isRestored = nil, true
+	} else if origin.State, origin.IsMigration = api.VMPending, true; !request.IsRefused {
 		origin.Sequence = max(offer.Sequence, origin.Sequence)
 	}
 	if snapshot.attached == nil {

@@ -109,6 +109,9 @@ func (owner *migrationOwner) reviewMigration() {
 func (owner *migrationOwner) reviewOffer(snapshot *vmSnapshot) {
 	last, record, age := &snapshot.detached.Last, owner.queryLocation(owner.name), time.Since(owner.open.OfferedAt)
 	switch {
+	case last.State == api.VMSuperseded && hasDevice(&last.VM) && age < maxUnverifiedOfferAge:
+		// The address was elsewhere before, so only the device decides. The port returns without a claim.
+		owner.returnVM(last)
 	case last.isSupersededBy(record):
 		if record.IsWithdrawn || age > offerRetention {
 			owner.logSaveError(owner.name, owner.forgetOffer(snapshot))

@@ -1,7 +1,6 @@
 package rack
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -52,20 +51,19 @@ func (host *Host) GetVM(id fabric.RackID, key fabric.Key) (VMStatus, error) {
 	return host.describeVM(rack, &rack.vms.entries[index]), nil
 }
 
-// ListVMs returns the hosted VMs in the order of rack, VNI and MAC, without the virtual MACs of their ports.
-func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list []VMStatus) {
+// ListVMNames returns the hosted VMs that match filter, in no order, without the virtual MACs of their ports. It ignores a port name.
+func (host *Host) ListVMNames(filter api.VMFilter) (names []api.VMName) {
 	for rackIndex := range host.racks {
 		rack := &host.racks[rackIndex]
 		for index := range rack.vms.entries {
-			if entry := &rack.vms.entries[index]; entry.state == slotHosted && isSelected(rack.id, entry.key) && (!entry.hasPort || rack.ports.byKey[entry.key].key == entry.key) {
-				list = append(list, host.describeVM(rack, entry))
+			entry := &rack.vms.entries[index]
+			name := api.VMName{Rack: rack.id, VNI: entry.key.VNI, MAC: entry.key.MAC}
+			if entry.state == slotHosted && filter.Matches(name) && (!entry.hasPort || rack.ports.byKey[entry.key].key == entry.key) {
+				names = append(names, name)
 			}
 		}
 	}
-	slices.SortFunc(list, func(left, right VMStatus) int {
-		return cmp.Or(cmp.Compare(left.Rack, right.Rack), cmp.Compare(left.VNI, right.VNI), cmp.Compare(left.MAC, right.MAC))
-	})
-	return list
+	return names
 }
 
 func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {

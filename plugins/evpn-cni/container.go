@@ -75,16 +75,16 @@ func (c *container) addVeth(hostInterface string, mac fabric.MAC, mtu int) error
 	return nil
 }
 
-// enableIPv6 undoes the setting of a runtime that disables IPv6 in its namespaces.
-func (c *container) enableIPv6() error {
+// setSysctl sets the setting name of the interface, in the directory of family.
+func (c *container) setSysctl(family, name, expected string) error {
 	result := make(chan error)
 	go func() {
 		// The thread ends with the goroutine, so no other runs in the namespace.
 		runtime.LockOSThread()
-		path, err := filepath.Join("/proc/sys/net/ipv6/conf", c.interfaceName, "disable_ipv6"), netns.Set(c.namespace)
+		path, err := filepath.Join("/proc/sys/net", family, "conf", c.interfaceName, name), netns.Set(c.namespace)
 		// /proc/sys may be read-only, so it is written only if necessary.
-		if value, _ := os.ReadFile(path); err == nil && string(value) != "0\n" {
-			err = os.WriteFile(path, []byte("0"), 0)
+		if value, _ := os.ReadFile(path); err == nil && string(value) != expected+"\n" {
+			err = os.WriteFile(path, []byte(expected), 0)
 		}
 		result <- err
 	}()
@@ -94,7 +94,8 @@ func (c *container) enableIPv6() error {
 // applyResult sets the interface up, with the addresses and routes of result.
 func (c *container) applyResult(result *current.Result) error {
 	if slices.ContainsFunc(result.IPs, func(assigned *current.IPConfig) bool { return assigned.Address.IP.To4() == nil }) {
-		if err := c.enableIPv6(); err != nil {
+		// A runtime may have disabled it in its namespaces.
+		if err := c.setSysctl("ipv6", "disable_ipv6", "0"); err != nil {
 			return fmt.Errorf("enable IPv6 on %s: %w", c.interfaceName, err)
 		}
 	}
@@ -131,6 +132,21 @@ func (c *container) applyResult(result *current.Result) error {
 		if err := c.handle.RouteAppend(&added); err != nil {
 			return fmt.Errorf("add the route to %v: %w", &route.Dst, err)
 		}
+	}
+	return nil
+}
+
+// announceAddresses makes the kernel send gratuitous ARP and a neighbor advertisement for each address, as it does when a MAC is set.
+// Without DAD, nothing else tells the peers that a reused address has another MAC.
+func (c *container) announceAddresses() error {
+	// Either fails on a read-only /proc/sys, or without its family. The peers' entries then expire by themselves.
+	_, _ = c.setSysctl("ipv4", "arp_notify", "1"), c.setSysctl("ipv6", "ndisc_notify", "1")
+	link, err := c.handle.LinkByName(c.interfaceName)
+	if err == nil {
+		err = c.handle.LinkSetHardwareAddr(link, link.Attrs().HardwareAddr)
+	}
+	if err != nil {
+		return fmt.Errorf("announce the addresses of %s: %w", c.interfaceName, err)
 	}
 	return nil
 }

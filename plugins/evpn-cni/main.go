@@ -16,6 +16,7 @@ import (
 	"github.com/containernetworking/cni/pkg/types"
 	current "github.com/containernetworking/cni/pkg/types/100"
 	"github.com/containernetworking/cni/pkg/version"
+	"golang.org/x/sync/errgroup"
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
@@ -24,6 +25,8 @@ import (
 
 // stepTimeout bounds a command, and separately the cleanup after a failed ADD.
 const stepTimeout = 20 * time.Second
+
+const maxConcurrentDetaches = 32
 
 func main() {
 	skel.PluginMainFuncs(skel.CNIFuncs{
@@ -80,6 +83,12 @@ func (n *network) addPort(ctx context.Context, arguments *skel.CmdArgs) (err err
 	}
 	if err := n.waitUntilDurable(ctx, &vm); err != nil {
 		return err
+	}
+	// The rack probes declared IPs itself.
+	if n.AllowsAnyIP {
+		if err := container.announceAddresses(); err != nil {
+			return err
+		}
 	}
 	result.Interfaces = []*current.Interface{{Name: hostInterface, Mtu: n.MTU}, {Name: arguments.IfName, Mac: mac.String(), Mtu: n.MTU, Sandbox: arguments.Netns}}
 	if result, err = n.extendPreviousResult(result); err != nil {
@@ -243,11 +252,15 @@ func (n *network) collectPorts(ctx context.Context, arguments *skel.CmdArgs) err
 		isValid[n.getPortName(attachment.ContainerID, attachment.IfName)] = true
 	}
 	list, err := n.rackProcess.ListVMs(ctx, api.VMFilter{Rack: n.Rack})
+	// The kernel takes about 50 ms to delete a device, mostly waiting.
+	var detaches errgroup.Group
+	detaches.SetLimit(maxConcurrentDetaches)
 	for _, vm := range list {
 		if strings.HasPrefix(string(vm.PortName), n.getPortPrefix()) && !isValid[vm.PortName] {
-			err = errors.Join(err, n.detachPort(ctx, vm.PortName))
+			detaches.Go(func() error { return n.detachPort(ctx, vm.PortName) })
 		}
 	}
+	err = cmp.Or(err, detaches.Wait())
 	if err != nil || n.IPAM.Type == "" {
 		return err
 	}
