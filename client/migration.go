@@ -98,7 +98,9 @@ func (migration Migration) Move(ctx context.Context) (api.VM, error) {
 func (migration Migration) isListedAtDestination(ctx context.Context) bool {
 	// After an error, the source's refusal stands.
 	list, _ := migration.Destination.ListVMs(ctx, api.VMFilter{Rack: migration.TargetRack, VNI: migration.VM.VNI})
-	return slices.ContainsFunc(list, func(port api.VMStatus) bool { return port.State.IsActive() && slices.Contains(port.MACs, migration.VM.MAC) })
+	return slices.ContainsFunc(list, func(port api.VMStatus) bool {
+		return port.State.IsActive() && slices.Contains(port.MACs, migration.VM.MAC)
+	})
 }
 
 // detachAbortedOffer follows the abort of offer, whose attach had no response. A destination that restarts after the
