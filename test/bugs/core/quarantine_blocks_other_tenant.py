@@ -7,6 +7,7 @@ unchanged. The rack's further announcements start no new route, so the other VMs
 
 --control attaches the same VMs, but none in the tenant segment that crashes the reflectors.
 """
+import concurrent.futures
 import time
 
 from harness.quarantine import POISON_VNI, run_scenario
@@ -28,10 +29,8 @@ def check_product(fabric, is_control):
     fabric.attach_durable_vm(1, 3, managed=True)
 
     # Two tenants start VMs in one rack at the same time.
-    macs = []
-    for index in range(PAIR_COUNT):
-        fabric.attach_numbered_vm(1, 100 + index, second_vni)
-        macs.append(fabric.attach_numbered_vm(1, 200 + index, VNI))
+    with concurrent.futures.ThreadPoolExecutor(PAIR_COUNT) as executor:
+        macs = list(executor.map(lambda index: fabric.attach_numbered_vm(1, 100 + index, VNI if index % 2 else second_vni), range(2 * PAIR_COUNT)))[1::2]
 
     def list_pending():
         return [mac for mac in macs if fabric.get_vm_state(1, mac) != "durable"]
