@@ -67,11 +67,12 @@ The former owner's answer is now an ordinary claim: it wins by a higher rank, or
 ## What the lab found
 
 The lab's checker ignored IPs. `load.ip_reuses_per_second` now passes IPs between VMs, and `wrong_owners` judges what racks are told. With that workload 0.4 has a wrong answer in 16 of 200 seeds of `--focus on_demand`,
-and in 6 and 7 of 10 seeds of the two saved scenarios `reused-ips-*`. The first version of this design had one in 5 of 6,700:
+and in 6 and 7 of 10 seeds of the two saved scenarios `reused-ips-*`. The first version of this design had one in about 1 of 1,000:
 
 | cause | change |
 |---|---|
 | A switch answered from the former owner's binding although it had the new address. That was *older* by its claim time: a managed VM's is its rack's wall clock, which may be behind fabric time | no answer relies on that order. A request for an IP with a second record goes to the owner |
 | The new owner's claim had expired while the former one could not be verified, so the binding stayed, and the first routed packet followed it | between two live claims, packets wait for the search |
+| On demand, a new address in the switch's own rack did not fetch the binding of its IP, so nothing replaced that | it looks the IP up: one more key per creation in a partial table |
 | A routed query made a switch join a subnet that it should have had | `returning_tenant_lacks_other_subnets`, which a tester (a model) found at the same time |
 | The checker missed a correction in the owner's own rack, expected routing after the loss of every copy of the networks, and took a VM's own broadcast, delayed by a partition, for an announcement | these were its mistakes |

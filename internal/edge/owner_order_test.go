@@ -180,7 +180,18 @@ func TestSenderToDeletedMACIsToldTheNewOwner(t *testing.T) {
 func TestNewRouteClaimsItsIPFromBinding(t *testing.T) {
 	route := newAddressUpdate(localMAC, serviceIPv4, 5)
 	route.Records[0].Rack = localRack
+	partial := newPartialFixture(config.ImportOnDemand)
+	partial.reflector.OnMessage = func(message wire.Message) {
+		if request, isLookup := message.(*wire.Lookup); isLookup {
+			if slices.Contains(request.IPs, serviceIPv4.ToIP()) {
+				partial.reflector.Send(newRemoteOwner(fabric.RankUse, 0))
+			}
+			partial.reflector.Send(&wire.LookupComplete{Keys: request.Keys})
+		}
+	}
+	partial.send(route)
 	for name, f := range map[string]*fixture{
+		"on demand": partial,
 		"feed": newFixture(t, slices.Concat(listRemoteRoutes(), []wire.Message{newRemoteOwner(fabric.RankUse, 0), route})...),
 		"join": newJoiningFixture(config.ImportLocal, copyAsBulk(newAddressUpdate(remoteMAC, 2, 1)), copyAsBulk(newRemoteOwner(fabric.RankUse, 0)), copyAsBulk(route)),
 	} {

@@ -117,7 +117,8 @@ func (neighborCache *NeighborCache) noteClaim(now fabric.Instant, tenant *tenant
 
 // NoteRouteIP precedes the merge of record, which replaces previous and has another IP. It reports whether record claims the IP of another MAC.
 func (neighborCache *NeighborCache) NoteRouteIP(now fabric.Instant, tenant *tenants.Segment, record, previous *fabric.Address, isBulk bool) (hasRival bool) {
-	if !tenant.HasLocalAddress() && neighborCache.links.Find(record.Location()) == nil {
+	isLocal := neighborCache.links.Find(record.Location()) != nil
+	if !tenant.HasLocalAddress() && !isLocal {
 		return false
 	}
 	if previous.IP != 0 {
@@ -125,6 +126,10 @@ func (neighborCache *NeighborCache) NoteRouteIP(now fabric.Instant, tenant *tena
 	}
 	if record.IP == 0 {
 		return false
+	}
+	if isLocal && !isBulk && tenant.IsPartial() {
+		// Only an answer brings the binding of its IP along.
+		neighborCache.tenants.LookUpIP(now, tenant, record.IP.ToIP())
 	}
 	before := tenant.FindIPOwner(record.IP.ToIP())
 	if tenant.HasLocalAddress() {

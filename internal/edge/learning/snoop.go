@@ -193,5 +193,6 @@ func (learner *Learner) ReceiveSearchReply(now fabric.Instant, l *links.Link, so
 	if isChange {
 		learner.neighborCache.confirmBinding(now, l, tenant, claim)
 	}
-	return learner.neighborCache.findPrevailingOwner(l, tenant, claim).MAC == 0
+	owner := learner.neighborCache.findPrevailingOwner(l, tenant, claim)
+	return !claim.isWithheldFor(&owner)
 }
