@@ -53,6 +53,10 @@ func (rack *rack) needsReview(source *vm, frame []byte) bool {
 // deliverOnBehalf delivers a frame from a switch as if the port of its source had sent it.
 func (prober *prober) deliverOnBehalf(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
 	ingress := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}]
+	if ingress == nil && rack.vms.findActive(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}) == nil {
+		// The other ports may be those of the next tenant.
+		return
+	}
 	if ingress != nil && ingress.backup != nil {
 		ingress = ingress.backup
 	}

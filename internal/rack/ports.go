@@ -59,10 +59,12 @@ type attachedPort struct {
 // portTable holds the ports of one rack.
 type portTable struct {
 	// byKey has each port under its own address and under its virtual MACs.
-	byKey    map[fabric.Key]*attachedPort
-	byVNI    map[fabric.VNI][]*attachedPort
-	scan     declarationScan
-	departed map[fabric.VNI]departedTraffic
+	byKey map[fabric.Key]*attachedPort
+	byVNI map[fabric.VNI][]*attachedPort
+	scan  declarationScan
+	// lastRemoved has each port that was the last of its tenant segment, until reportLastPorts.
+	lastRemoved []fabric.Key
+	departed    map[fabric.VNI]departedTraffic
 }
 
 func (ports *portTable) add(port *attachedPort) {
@@ -91,7 +93,21 @@ func (rack *rack) removePort(key fabric.Key) {
 	ports.recordDeparture(port)
 	if ports.byVNI[key.VNI] = slices.DeleteFunc(ports.byVNI[key.VNI], func(other *attachedPort) bool { return other == port }); len(ports.byVNI[key.VNI]) == 0 {
 		delete(ports.byVNI, key.VNI)
+		if rack.migrations.findDeparture(key) == nil {
+			ports.lastRemoved = append(ports.lastRemoved, key)
+		}
 	}
+}
+
+// reportLastPorts makes the switches drop the frames that they hold for a tenant segment without ports, which may get another tenant.
+// It follows the last frames of those ports.
+func (host *Host) reportLastPorts(rack *rack) {
+	for _, key := range rack.ports.lastRemoved {
+		for index := range rack.links {
+			host.sendPacket(&rack.links[index], &packet.Packet{Kind: packet.KindMigration, Rack: rack.id, Key: key})
+		}
+	}
+	rack.ports.lastRemoved = nil
 }
 
 // HandlePortFrame switches a frame that the port of the VM with key has sent, no earlier than sentAfter.

@@ -39,6 +39,8 @@ type removalTracker struct {
 	// awaitedUntil is shortly after the last poll of a call. reviewAt is the next review without news.
 	awaitedUntil, reviewAt fabric.Instant
 	hasNews                bool
+	// hasNewCall makes a round due, because reported may list a switch that has left the configuration.
+	hasNewCall bool
 }
 
 // pendingRemoval is confirmed in two phases, because a switch that restarts takes the table of any reflector.
@@ -84,8 +86,8 @@ func (tracker *removalTracker) advance(now fabric.Instant) {
 	}
 	last := tracker.pending[len(tracker.pending)-1]
 	isNew := isAwaited && slices.ContainsFunc(tracker.pending, func(removal pendingRemoval) bool { return removal.getRequiredID() > tracker.roundID })
-	if isNew || now.Sub(tracker.roundAt) >= interval && slices.ContainsFunc(tracker.listMissing(&last), tracker.isReachable) {
-		tracker.roundID, tracker.roundAt = r.networks.markers.startRound(now), now
+	if isNew || tracker.hasNewCall || now.Sub(tracker.roundAt) >= interval && slices.ContainsFunc(tracker.listMissing(&last), tracker.isReachable) {
+		tracker.roundID, tracker.roundAt, tracker.hasNewCall = r.networks.markers.startRound(now), now, false
 	}
 }
 
@@ -138,23 +140,21 @@ func (tracker *removalTracker) isReachable(id fabric.RouterID) bool {
 	return id == r.config.RouterID || r.IsSwitchReachable(id)
 }
 
-// listSwitches returns the fabric's own switches that are not retired. No disk has the attachments, so it adds those without any
-// that some reflector has in its configuration.
+// listSwitches returns the fabric's own switches that have an attachment, or that some reflector has in its configuration. Retirement ends both.
 func (tracker *removalTracker) listSwitches() []fabric.RouterID {
 	r, isListed := tracker.reflector, map[fabric.RouterID]bool{}
 	for _, links := range r.attachments.byRack {
 		for _, link := range links {
-			isListed[link.Switch] = isListed[link.Switch] || !link.IsRemoved && !link.Endpoint.IsThirdParty()
-		}
-	}
-	for _, reflector := range tracker.reflector.listReflectors() {
-		for _, id := range tracker.reported[reflector] {
-			if _, hasAttachment := isListed[id]; !hasAttachment {
-				isListed[id] = true
+			if !link.IsRemoved && !link.Endpoint.IsThirdParty() {
+				isListed[link.Switch] = true
 			}
 		}
 	}
-	maps.DeleteFunc(isListed, func(_ fabric.RouterID, isKept bool) bool { return !isKept })
+	for _, reflector := range r.listReflectors() {
+		for _, id := range tracker.reported[reflector] {
+			isListed[id] = true
+		}
+	}
 	return slices.Sorted(maps.Keys(isListed))
 }
 
@@ -182,7 +182,7 @@ func (wait *removalWait) await(now fabric.Instant, tracker *removalTracker, remo
 		return nil
 	}
 	if wait.startedAt == 0 {
-		wait.startedAt, tracker.hasNews = now, true
+		wait.startedAt, tracker.hasNews, tracker.hasNewCall = now, true, true
 	}
 	tracker.awaitedUntil = now.Add(awaitedRoundInterval)
 	if now.Sub(wait.startedAt) < timing.NetworkRecordDelay {

@@ -77,6 +77,15 @@ func (f *fixture) mergeRemoval() func(now fabric.Instant) error {
 	return func(now fabric.Instant) error { return wait.await(now, &service.removals, []*vrf.Record{record}, "it") }
 }
 
+func (f *fixture) retireSecondSwitch() {
+	settings := f.reflector.config
+	settings.Switches = settings.Switches[:1]
+	if err := f.reflector.Reconfigure(f.Now, settings); err != nil {
+		panic(err)
+	}
+	f.reflector.RemoveAttachment(f.Now, 2, secondSwitch.RouterID)
+}
+
 func TestRemovalSucceedsOnceEverySwitchHasIt(t *testing.T) {
 	for name, call := range map[string]vrf.Call{"subnet": removalCall, "network": deletionCall} {
 		t.Run(name, func(t *testing.T) {
@@ -177,7 +186,8 @@ func TestReassignmentRequiresRemovalAtEverySwitch(t *testing.T) {
 		"switch has missed the removal": {expected: vrf.ErrConflict},
 		"switch has the removal":        {connectedTime: 2 * time.Second},
 		"call is forced":                {isForced: true},
-		"switch is retired":             {prepare: func(f *fixture) { f.reflector.RemoveAttachment(f.Now, 2, secondSwitch.RouterID) }},
+		"switch is retired":             {prepare: (*fixture).retireSecondSwitch},
+		"retirement is undone":          {expected: vrf.ErrConflict, prepare: func(f *fixture) { f.reflector.RemoveAttachment(f.Now, 2, secondSwitch.RouterID) }},
 		"switch is back":                {prepare: func(f *fixture) { f.answerMarkers(f.connectSwitch(secondSwitch, 2)) }},
 		"switch is back, and has not said that it has the removal": {expected: node.ErrNotReady, prepare: func(f *fixture) {
 			f.connectSwitch(secondSwitch, 2)
@@ -188,7 +198,7 @@ func TestReassignmentRequiresRemovalAtEverySwitch(t *testing.T) {
 			f.RunFor(5 * time.Second)
 		}},
 		"switch without attachments has missed the removal": {connectedTime: 2 * time.Second, expected: vrf.ErrConflict, prepare: func(f *fixture) {
-			f.reflector.RemoveAttachment(f.Now, 2, secondSwitch.RouterID)
+			f.retireSecondSwitch()
 			f.Disconnect(f.first)
 			f.mergeRemoval()
 			f.RunFor(5 * time.Second)

@@ -1,12 +1,10 @@
 # Held frames of an unmanaged VM reach the next tenant
 
-Found by a tester (a model), with no fault. A tenant's server is detached, and then its client, whose last datagrams wait in the switch for the server's MAC.
-The VNI's next tenant attaches a VM with that MAC within the 500 ms of the hold, and gets 8 of 8 datagrams, in every round.
-It shows for an unmanaged client, and for a managed one that sends from a further or a virtual MAC. 0.4 has it too.
+Found by a tester (a model) in [the first fix](egress-queue-leaks-to-next-tenant.md): 8 of 8 datagrams that waited for an unknown MAC reached the next tenant's VM with that MAC.
 
-Cause: `holdQueue.hasOutlivedOrigin` drops a frame only if its source address has been deleted. The detach of an unmanaged VM deletes no address, and no detach deletes a further MAC: both time out.
-So [the fix for the queues](egress-queue-leaks-to-next-tenant.md) covers only the own MAC of a managed VM.
+Cause: the switch dropped them at the deletion of their source. The detach of an unmanaged VM deletes no address, and no detach deletes a further MAC.
 
-Not fixed.
+Fix: a rack tells its switches when the last port of a tenant segment has left, after that port's last frames. Every reuse of a VNI requires that of each rack. A prepared migration is exempt, because it must lose no frame.
+Comparing the frame's arrival with the sequence number of the destination was not built: an orchestrator may choose that number, and the reply to a new VM's first frame is within the clocks' error of it.
 
-Test: `isolation/held_frames_of_unmanaged_vm_leak`.
+The notice is one datagram per link, and is not repeated. Tests: `isolation/held_frames_of_unmanaged_vm_leak`, `edge.TestHeldFrameDoesNotOutliveTheLastPortOfItsRack`.

@@ -1,12 +1,7 @@
-# A removal does not wait for a switch whose retirement was undone
+# A removal skips a switch whose retirement was undone
 
-Found by a tester (a model). A site is cut off and looks dead, so the operator retires its switch and rack process. The operator then restores their entries and applies them with `--skip-unreachable`, which is the documented undo.
-`remove-subnet` succeeds while the site is still cut off, and 20 of 20 datagrams of the VNI's next tenant there reach the former network.
-Without the retirement the call fails, and names the switch. In 0.4 the call succeeded too, but the checks of senders dropped all 20.
+Found by a tester (a model) in [the wait for removals](../vni-release.md): `remove-subnet` succeeded, and 20 of 20 datagrams reached the former network.
 
-Cause: `removalTracker.listSwitches` adds a reported switch only if it has no attachment record. The retirement has left removed attachments, which only the switch itself replaces.
-So it is omitted, although each reflector has it in its configuration and reports it as unanswered.
+Cause: I had kept the rule of 0.4 that a switch with only removed attachments is retired. One that is configured again, and still cut off, has just those.
 
-Not fixed.
-
-Test: `isolation/removal_skips_reinstated_switch`.
+Fix: every configured switch must answer. A retirement removes it from the configuration anyway. Tests: `isolation/removal_skips_reinstated_switch`, `reflector.TestReassignmentRequiresRemovalAtEverySwitch`.

@@ -1,11 +1,5 @@
-# A waiting ARP request reaches the next tenant
+# A waiting ARP request is flooded to the next tenant
 
-Found by a tester (a model), with no fault and no reused MAC. A managed client asks for the IP of an unmanaged server that has just been detached, and is detached 10 ms later.
-A VM that is attached to the VNI 20 ms after that gets the request, with the client's MAC, IP and padding. After 1 s it gets none. 0.4 has it too.
+Found by a tester (a model). Cause: the copy that waits for the probes of a silent owner lost its send time, so it looked younger than the next tenant's port.
 
-Cause: the request waits in `bindingTask.waiting` while the switch probes the server. `NeighborCache.floodRequests` then floods it without a test of its sender.
-The flood has a new send time, so the rule that a port gets no broadcast from before its attach does not stop it. [The list of queues](egress-queue-leaks-to-next-tenant.md#the-other-queues) lacks this one.
-
-Not fixed.
-
-Test: `isolation/waiting_arp_request_leaks_to_next_tenant`.
+Fix: the copy keeps it. The same mistake was in a frame that a switch returns to its rack after a review; the rack now drops that once its sender has left. Test: `isolation/waiting_arp_request_leaks_to_next_tenant`.

@@ -60,7 +60,7 @@ func appendMigration(buffer []byte, packet *Packet) []byte {
 
 func decodeMigration(fields []byte, packet *Packet) (isValid bool) {
 	packet.Key = fabric.Key{VNI: fabric.VNI(binary.BigEndian.Uint32(fields[8:])), MAC: fabric.DecodeMAC(fields[12:])}
-	return decodeRack(fields, &packet.Rack) && decodeRack(fields[4:], &packet.Target) && IsValidKey(packet.Key)
+	return decodeRack(fields, &packet.Rack) && (decodeRack(fields[4:], &packet.Target) || packet.Target == fabric.NoRack) && IsValidKey(packet.Key)
 }
 
 func appendNack(buffer []byte, packet *Packet) []byte {

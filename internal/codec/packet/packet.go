@@ -86,6 +86,7 @@ const (
 	// KindIdleQuery asks a rack how long a MAC has been silent, and returns as the answer: Rack, RequestedAt, IdleQuery.
 	KindIdleQuery
 	// KindMigration tells a switch that a VM will move from or to its rack: Rack, Key, Target.
+	// Without a Target, the VM has left as the last port of its tenant segment.
 	KindMigration
 	// KindNack reports that a frame has reached no VM, and belongs in Target: CopyID, Target, ExcludedRack, and Rack on a link or else Sender.
 	KindNack

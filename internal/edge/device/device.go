@@ -99,6 +99,14 @@ func (d *Device) SendPacket(channel node.Channel, to fabric.Endpoint, p *packet.
 	d.Network.Send(channel, to, packet.Append(d.Network.GetSendBuffer(), p))
 }
 
+// GetSendTime returns the date of a multicast frame that enters the fabric now, or zero without fabric time.
+func (d *Device) GetSendTime(now fabric.Instant) packet.SendTime {
+	if d.Clock.IsProvisional() {
+		return 0
+	}
+	return packet.NewSendTime(d.Clock.Read(now))
+}
+
 // GetAge returns the fabric time that has passed since sequence.
 func (d *Device) GetAge(now fabric.Instant, sequence fabric.Sequence) time.Duration {
 	return time.Duration(d.Clock.Read(now) - fabric.Timestamp(sequence))

@@ -68,8 +68,8 @@ func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *p
 	}
 	f.Counters.Flooded++
 	header := makeBroadcastHeader(p)
-	if header.SendTime == 0 && !f.Clock.IsProvisional() {
-		header.SendTime = packet.NewSendTime(f.Clock.Read(now))
+	if header.SendTime == 0 {
+		header.SendTime = f.GetSendTime(now)
 	}
 	f.floodAfterJoin(now, tenant, &header, now)
 }

@@ -30,8 +30,12 @@ type migrationTable struct {
 	sweepAt fabric.Instant
 }
 
-// ReceiveMigration records that the rack of l has prepared a migration.
+// ReceiveMigration records that the rack of l has prepared a migration, or has lost its last port of a tenant segment.
 func (f *Forwarder) ReceiveMigration(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	if p.Target == fabric.NoRack {
+		f.held.noteLastPort(l.Rack, p.Key.VNI)
+		return
+	}
 	t := &f.migrations
 	entries := t.byKey[p.Key]
 	if entries == nil && len(t.byKey) >= maxMigrationCount || !f.links.AdmitSegment(now, l, p.Key.VNI) {
@@ -46,6 +50,18 @@ func (f *Forwarder) ReceiveMigration(now fabric.Instant, l *links.Link, p *packe
 	}
 	entries = slices.DeleteFunc(entries, func(entry migration) bool { return entry.rack == l.Rack })
 	t.byKey[p.Key] = append(entries, migration{l.Rack, p.Target, now.Add(packet.MigrationLifetime)})
+}
+
+// noteLastPort treats the sender of each packet that rack has sent in vni as deleted. The detach of an unmanaged VM deletes no address.
+func (holder *holdQueue) noteLastPort(rack fabric.RackID, vni fabric.VNI) {
+	for index := range holder.packets {
+		if p := &holder.packets[index].packet; p.VNI == vni && p.SourceRack == rack {
+			if holder.deletions == nil {
+				holder.deletions = map[fabric.Key]int{}
+			}
+			holder.deletions[fabric.Key{VNI: vni, MAC: packet.GetSource(p.Frame)}] = len(holder.packets)
+		}
+	}
 }
 
 // ListDepartures returns the migrations that their source racks have announced.

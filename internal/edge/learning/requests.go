@@ -34,7 +34,7 @@ const maxWaitingSize = 512
 // frameQueue holds the frames that wait for one bindingTask.
 type frameQueue []packet.Packet
 
-// push adds a copy of p, unless the queue is full.
+// push adds a copy of p, unless the queue is full. The copy keeps the time of p, so that a port which is attached meanwhile does not get it.
 func (queue *frameQueue) push(p *packet.Packet) {
 	size := len(p.Frame)
 	for index := range *queue {
@@ -54,7 +54,7 @@ func (queue *frameQueue) takeAll() []packet.Packet {
 // copyFrame returns the frame of p, which is from a rack, with the fields that its forwarding needs.
 func copyFrame(p *packet.Packet) packet.Packet {
 	return packet.Packet{
-		Kind: p.Kind, VNI: p.VNI, Rack: p.Rack, Ingress: p.Ingress, SourceRack: p.SourceRack,
+		Kind: p.Kind, VNI: p.VNI, Rack: p.Rack, Ingress: p.Ingress, SourceRack: p.SourceRack, SendTime: p.SendTime,
 		AwaitsReturn: p.AwaitsReturn, IsRackLocal: p.IsRackLocal, Frame: slices.Clone(p.Frame),
 	}
 }

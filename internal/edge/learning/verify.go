@@ -102,7 +102,7 @@ func (neighborCache *NeighborCache) ReceiveVerificationRequest(now fabric.Instan
 	}
 	neighborCache.frame = packet.AppendIPProbe(neighborCache.frame[:0], packet.GetSearchProbe(), request.owner, request.ip)
 	if size := len(neighborCache.frame); len(p.Frame) >= size+packet.EthernetHeaderSize {
-		request.unanswered = &packet.Packet{VNI: p.VNI, Ingress: neighborCache.Config.RouterID, SourceRack: p.SourceRack, Frame: p.Frame[size:]}
+		request.unanswered = &packet.Packet{VNI: p.VNI, Ingress: neighborCache.Config.RouterID, SourceRack: p.SourceRack, SendTime: neighborCache.GetSendTime(now), Frame: p.Frame[size:]}
 	}
 	neighborCache.startVerification(now, l, tenant, request)
 	return true
