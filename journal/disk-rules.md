@@ -61,6 +61,7 @@ After a mere write error the store is not rewritten whole: the reopening verifie
 Unlike a rack process, a reflector goes on below the mount point. A disk that it finds old at a start is a case that its recovery has anyway.
 
 **Truncation.** A size does not show it, because the next write restores the size and leaves a hole. Each commit therefore reads back the last 128 bytes of the one before. That has no window, unlike a check before the write.
+A table file is verified once as it is closed, and then by its modification time. Taking that time at the first periodic check missed damage right after a flush, in 2 of 10,000 seeds.
 The first draft computed the checksum after `Write`, and hung the tests under the race detector: in that build Pebble's file layer scrambles the buffer, as its interface permits.
 
 **Read is not synced.** The commit marker could tell whether the last commit was synced. One empty commit after each start is simpler, and the simulator runs it too.
@@ -92,7 +93,7 @@ With 200,000 VMs in `vms`, a restart takes 7.3 s as before. Its peak memory was 
 
 ## The models
 
-`TestStoreKeepsWhatItHasConfirmed` runs the VM store, and `TestStoreKeepsWhatItHasReported` the reflector's. With the code of 0.4 they fail 99 and 76 of 100 seeds.
+`TestStoreKeepsWhatItHasConfirmed` runs the VM store, and `TestStoreKeepsWhatItHasReported` the reflector's. Each passes 10,000 fresh seeds, from 2,000,000. With the code of 0.4 they fail 99 and 76 of 100.
 The second has no stall, since a stalled commit reports nothing, and Pebble's goroutines make its seeds only mostly reproducible.
 
 ## What remains

@@ -65,7 +65,7 @@ func (disk *failStopFS) runSync(syncFile func() error) error {
 }
 
 func (disk *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (vfs.File, error) {
-	file := &failStopFile{File: vfs.NewMemFile(nil), disk: disk, state: &fileState{isOpen: true}}
+	file := &failStopFile{File: vfs.NewMemFile(nil), disk: disk, path: name, state: &fileState{isOpen: true}}
 	return file, disk.runWrite(func() error {
 		opened, err := open()
 		if err == nil {
@@ -133,6 +133,7 @@ func (disk *failStopFS) Unwrap() vfs.FS { return disk.FS }
 type failStopFile struct {
 	vfs.File
 	disk  *failStopFS
+	path  string
 	state *fileState
 }
 
@@ -164,6 +165,5 @@ func (file *failStopFile) Close() error {
 	if err := file.File.Close(); err != nil {
 		file.disk.recordError(err)
 	}
-	file.state.recordClose()
-	return nil
+	return file.disk.runWrite(func() error { return file.state.recordClose(file.disk.FS, file.path) })
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -22,7 +23,7 @@ type fileState struct {
 	// written follows each write, and checked is its value at the last check, or after the first write.
 	written, checked fileContent
 	isOpen           bool
-	// modifiedAt is set by the first check of the closed file.
+	// modifiedAt is set at the close of a table file, and else by the first check after the close.
 	modifiedAt time.Time
 }
 
@@ -48,10 +49,29 @@ func (state *fileState) writeFile(file vfs.File, data []byte) error {
 	return err
 }
 
-func (state *fileState) recordClose() {
+// recordClose follows the last sync. It verifies a table file, which no check reads, on the goroutine that has written it.
+func (state *fileState) recordClose(disk vfs.FS, path string) error {
+	var modifiedAt time.Time
+	if isTableFile(path) {
+		info, err := disk.Stat(path)
+		if err != nil {
+			return err
+		}
+		modifiedAt = info.ModTime()
+		if isIntact, err := hasChecksum(disk, path, 0, state.written.size, state.written.checksum); err != nil || !isIntact {
+			return cmp.Or(err, newChangeError(path))
+		}
+	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	state.isOpen = false
+	state.isOpen, state.modifiedAt = false, modifiedAt
+	return nil
+}
+
+func isTableFile(path string) bool { return strings.HasSuffix(path, ".sst") }
+
+func newChangeError(path string) error {
+	return fmt.Errorf("%s has been truncated or overwritten", path)
 }
 
 // checkFile returns an error if another process has changed the file at path. Without isWhole it only finds the truncation of a log.
@@ -61,7 +81,7 @@ func (state *fileState) checkFile(disk vfs.FS, path string, isWhole bool) (err e
 	state.checked = written
 	state.mutex.Unlock()
 	isIntact := true
-	switch isLog := isOpen && !strings.HasSuffix(path, ".sst"); {
+	switch isLog := isOpen && !isTableFile(path); {
 	case isLog && isWhole && written.size > 0:
 		isIntact, err = hasChecksum(disk, path, 0, written.size, written.checksum)
 	case isLog && written.size > checked.size:
@@ -77,7 +97,7 @@ func (state *fileState) checkFile(disk vfs.FS, path string, isWhole bool) (err e
 		isIntact = info.Size() >= written.size && info.ModTime().Equal(state.modifiedAt)
 	}
 	if err == nil && !isIntact {
-		return fmt.Errorf("%s has been truncated or overwritten", path)
+		return newChangeError(path)
 	}
 	return err
 }
