@@ -40,6 +40,7 @@ const (
 	ReasonDiskBacklog          ReasonKind = "disk_backlog"
 	ReasonSegmentQuarantined   ReasonKind = "segment_quarantined"
 	ReasonMeshUnconfirmed      ReasonKind = "mesh_unconfirmed"
+	ReasonSubnetLost           ReasonKind = "subnet_lost"
 )
 
 var reasonTemplates = map[ReasonKind]string{
@@ -70,6 +71,7 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonDiskBacklog:          "records not yet on disk: {count}",
 	ReasonSegmentQuarantined:   "VNI {vni} of {peer} is quarantined after repeated crashes",
 	ReasonMeshUnconfirmed:      "no vote on network calls until {peer} has stored the same mesh",
+	ReasonSubnetLost:           "{rack} has the subnet {vni}, which the fabric has lost",
 }
 
 // IsRoutine reports whether kind is work in progress, which a healthy node has briefly whenever VMs move.

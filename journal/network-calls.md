@@ -63,7 +63,22 @@ to the nearest reflector of another site, outside the round. The request for it 
 It requires one sequence, real-time order, at most one effect per call, and that every call ends after the faults. 15,000 schedules with 250,000 calls pass.
 Of 18 mutants, one per condition, it caught 11 reliably in its 1,500 default schedules. The others need rarer histories, and have a directed test each.
 
+`networks/concurrent_calls_are_linearizable` gives Porcupine the history of 8 clients on real processes, under kills, pauses, partitions, empty disks, `config apply` and `retire`.
+About 6,700 calls pass, of which 19 had no result. With 0.4 the third group of calls fails, and 6 VNIs end with two claims.
+
 ## Costs
+
+One run each of `evpn lab run`, with one reflector per site, 10 ms within a region and 150 ms between any two, 20 moves a second, and stores in memory. The nodes and the 1,000 client threads shared 4 cores.
+
+| reflectors | one call, median (0.4) | 1,000 at once, at all reflectors / at one (0.4) | p99 of a move without calls / with them (0.4) |
+|---|---|---|---|
+| 2 | 481 ms (174) | 2.0 / 3.1 s (0.7 / 0.7) | not run / 77 ms (87) |
+| 6 | 482 ms | 2.3 / 3.1 s | 77 / 81 ms |
+| 24 | 395 ms (16) | 2.8 / 3.3 s (1.6 / 1.3) | 79 / 189 ms (376) |
+| 48 | 413 ms (48) | 6.4 / 4.6 s (4.7 / 5.1) | 97 / 657 ms (1,267) |
+
+A call takes two round trips to the quorum and one to the nearest other site; the rest is the polling of its handler. With 24 and 48 the bursts saturate the 4 cores, in 0.4 too, because every reflector relays each record to every other.
+A profiled reflector of the 48 used 1.1 s of CPU in the whole 30 s, with 2,015 calls, so one with a machine of its own should delay no move. That was not measured.
 
 | failure | calls |
 |---|---|

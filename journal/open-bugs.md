@@ -54,7 +54,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| The networks are lost with every copy | | no node has them. The simulator restores them, as an operator would |
+| A network without a port is lost with every disk and switch | | [no node has it](lost-networks.md). The simulator restores it, as an operator would |
 
 ## Third-party switches
 

@@ -43,7 +43,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 		FabricTime: s.device.Clock.Read(now), AddressCount: s.tenants.CountLive(), SegmentCount: s.tenants.Count(),
 		TaskCount: s.learner.CountTasks(), Counters: s.device.Counters, Drops: map[string]uint64{},
 		HeldCount: s.forwarder.CountHeld() + s.router.CountHeld(), Routing: s.device.Networks.GetStatus(), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
-		Reasons: s.listReasons(),
+		Reasons: s.listReasons(now),
 	}
 	status.CachedAddressCount = s.tenants.CountCached()
 	status.IsSettled = len(status.Reasons) == 0
@@ -56,7 +56,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 }
 
 // listReasons returns why the switch is not settled.
-func (s *Switch) listReasons() (reasons api.Reasons) {
+func (s *Switch) listReasons(now fabric.Instant) (reasons api.Reasons) {
 	s.feeds.AddServiceReasons(&reasons)
 	reasons.AddIf(s.links.IsDrained(), api.Reason{Kind: api.ReasonDrained})
 	// Other switches do not know one without links, so they never answer its isolation check.
@@ -67,6 +67,7 @@ func (s *Switch) listReasons() (reasons api.Reasons) {
 		reasons.AddIf(kind != "", api.Reason{Kind: kind, Rack: l.Rack})
 	}
 	reasons = s.paths.AppendReturnReasons(reasons)
+	s.router.AddLostSubnetReasons(now, &reasons)
 	s.feeds.AddRouteReasons(&reasons)
 	return reasons
 }

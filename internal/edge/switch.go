@@ -59,7 +59,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 	s.neighborCache = learning.MakeProber(&s.learner, &s.forwarder)
 	s.router = irb.MakeRouter(d, irb.Components{
 		Links: &s.links, Paths: &s.paths, Tenants: &s.tenants, Forwarder: &s.forwarder,
-		VerifyDestination: s.neighborCache.VerifyDestination, SendRecords: s.feeds.SendNetworkRecords,
+		VerifyDestination: s.neighborCache.VerifyDestination, SendRecords: s.feeds.SendNetworkRecords, SendDefinition: s.feeds.SendDefinition,
 	})
 	s.forwarder.SetRoutedVXLANHandler(s.router.RouteVXLAN)
 	for _, configured := range settings.Links {

@@ -37,6 +37,8 @@ type routingState struct {
 	// hasNetworks follows a vrf.ReportRequest. In a fabric without networks a rack sends no periodic reports.
 	hasNetworks bool
 	subnets     map[fabric.VNI]vrf.SubnetState
+	// definitions has the records of those of subnets that are routed, once a switch has sent them.
+	definitions map[fabric.VNI]vrf.Definition
 	prefixes    prefixTable
 	// newVNIs holds the tenant segments that have got another state since the last report.
 	newVNIs []fabric.VNI
@@ -83,7 +85,7 @@ func (router *Router) advance(now fabric.Instant, rack *rack) {
 		return
 	}
 	router.saveSlots(rack)
-	var entries []vrf.LinkEntry
+	var entries, requests []vrf.LinkEntry
 	vnis := state.newVNIs
 	if now >= state.reportAt {
 		state.reportAt, vnis = now.Add(reportInterval), slices.Sorted(maps.Keys(rack.ports.byVNI))
@@ -95,10 +97,14 @@ func (router *Router) advance(now fabric.Instant, rack *rack) {
 	}
 	for _, vni := range vnis {
 		entries = append(entries, rack.getSubnetState(vni))
+		if _, hasDefinition := state.definitions[vni]; !hasDefinition && state.subnets[vni].Subnet != nil {
+			requests = append(requests, vrf.DefinitionRequest{VNI: vni})
+		}
 	}
 	state.newVNIs, entries = nil, state.prefixes.takeChanges(entries, rack.holdover.Read(now))
 	for index := range rack.links {
 		router.sendEntries(rack, &rack.links[index], entries)
+		router.sendEntries(rack, &rack.links[index], requests)
 	}
 	if now >= state.advertiseAt {
 		state.advertiseAt = now.Add(advertisementInterval)
@@ -112,6 +118,7 @@ func (router *Router) forgetUnusedSubnets(rack *rack) {
 	for vni := range rack.routing.subnets {
 		if rack.ports.byVNI[vni] == nil {
 			delete(rack.routing.subnets, vni)
+			delete(rack.routing.definitions, vni)
 			router.observeSubnet(rack.id, vni, nil)
 		}
 	}
@@ -143,6 +150,14 @@ func (router *Router) handleAnswer(now fabric.Instant, rack *rack, link *link, b
 		switch entry := entry.(type) {
 		case vrf.SubnetState:
 			router.applySubnet(rack, entry)
+		case vrf.Definition:
+			if rack.setDefinition(entry) {
+				router.observeSubnet(rack.id, entry.GetVNI(), vrf.EncodeLinkEntries([]vrf.LinkEntry{rack.getSubnetState(entry.GetVNI()), entry})[0])
+			}
+		case vrf.DefinitionRequest:
+			if definition, isKnown := rack.routing.definitions[entry.VNI]; isKnown {
+				replies = append(replies, definition)
+			}
 		case vrf.PageRequest:
 			replies = rack.routing.prefixes.appendPage(replies, entry.Page, rack.holdover.Read(now))
 		case vrf.ReportRequest:
@@ -186,6 +201,20 @@ func (rack *rack) setSubnetState(state vrf.SubnetState) {
 	}
 	state.IsCurrent = false
 	rack.routing.subnets[state.VNI] = state
+	delete(rack.routing.definitions, state.VNI)
+}
+
+// setDefinition reports whether definition is the first one of the present state of its subnet.
+func (rack *rack) setDefinition(definition vrf.Definition) (isSet bool) {
+	state := rack.getSubnetState(definition.GetVNI())
+	if _, isKnown := rack.routing.definitions[state.VNI]; isKnown || !definition.Matches(&state) {
+		return false
+	}
+	if rack.routing.definitions == nil {
+		rack.routing.definitions = map[fabric.VNI]vrf.Definition{}
+	}
+	rack.routing.definitions[state.VNI] = definition
+	return true
 }
 
 // admitFrame removes the network's tag from a frame of a link, and reports false if the rack knows that vni is not in that network.
@@ -284,12 +313,15 @@ func (router *Router) SetSubnetObserver(observe SubnetObserver) { router.observe
 func (router *Router) RestoreSubnet(id fabric.RackID, state []byte) (isValid bool) {
 	entries, _ := vrf.DecodeLinkEntries(state)
 	rack := router.host.racksByID[id]
-	if len(entries) != 1 || rack == nil {
+	if len(entries) == 0 || rack == nil {
 		return false
 	}
 	restored, isValid := entries[0].(vrf.SubnetState)
 	if isValid {
 		rack.setSubnetState(restored)
+	}
+	if definition, isDefinition := entries[len(entries)-1].(vrf.Definition); isDefinition {
+		rack.setDefinition(definition)
 	}
 	return isValid
 }

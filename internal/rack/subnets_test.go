@@ -3,6 +3,7 @@ package rack
 import (
 	"net"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -95,5 +96,42 @@ func TestOnlyRemovedPrefixesAreWithdrawn(t *testing.T) {
 		if !slices.Equal(withdrawn, step.expected) {
 			t.Errorf("the change to %v withdrew %v, expected %v", step.gateways, withdrawn, step.expected)
 		}
+	}
+}
+
+func TestRackReturnsTheDefinitionOfItsSubnetAfterARestart(t *testing.T) {
+	vm := makeVM(1, true)
+	subnet := &vrf.Subnet{HasDHCP: true, Gateways: []netip.Prefix{netip.MustParsePrefix("10.0.1.1/24")}}
+	definition := vrf.Definition{
+		Network: &vrf.Record{Key: vrf.GetNetworkKey(1), Sequence: 1, Value: &vrf.Network{Name: "blue", VNI: 9001}},
+		Subnet:  &vrf.Record{Key: vrf.GetSubnetKey(1, vm.VNI), Sequence: 5, Value: subnet},
+	}
+	exchangeEntry := func(f *fixture, entry vrf.LinkEntry) (answers []vrf.LinkEntry) {
+		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindRouting, Body: vrf.EncodeLinkEntries([]vrf.LinkEntry{entry})[0]})
+		f.RunFor(time.Second)
+		for _, output := range f.TakeOutputs() {
+			if output.Kind == packet.KindRouting {
+				entries, _ := vrf.DecodeLinkEntries(output.Body)
+				answers = append(answers, entries...)
+			}
+		}
+		return answers
+	}
+	var stored []byte
+	f := newFixture(t, nil)
+	f.host.Router.SetSubnetObserver(func(_ fabric.RackID, _ fabric.VNI, state []byte) { stored = state })
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Port: &recordingPort{}}))
+	request := vrf.DefinitionRequest{VNI: vm.VNI}
+	if !slices.ContainsFunc(exchangeEntry(f, vrf.SubnetState{VNI: vm.VNI, Version: 5, Network: 1, Subnet: subnet}), func(entry vrf.LinkEntry) bool { return reflect.DeepEqual(entry, request) }) {
+		t.Fatal("the rack does not request the definition of its subnet")
+	}
+	exchangeEntry(f, definition)
+
+	f = newFixture(t, nil)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Port: &recordingPort{}}))
+	f.host.Router.RestoreSubnet(testRack, stored)
+	exchangeEntry(f, vrf.SubnetState{VNI: vm.VNI, IsCurrent: true})
+	if answers := exchangeEntry(f, request); !slices.ContainsFunc(answers, func(entry vrf.LinkEntry) bool { return reflect.DeepEqual(entry, definition) }) {
+		t.Errorf("the restarted rack answers %+v to a switch with an empty table, expected the definition", answers)
 	}
 }

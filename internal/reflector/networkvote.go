@@ -30,6 +30,8 @@ type networkVote struct {
 	hasCaughtUp bool
 	isReady     bool
 	advancedAt  fabric.Instant
+	// hasOwnStore means that the disk had votes at the start, so it was neither empty nor a backup.
+	hasOwnStore bool
 	// encoded is the encoding of message, which usually goes to every member.
 	message *voting.Message
 	encoded []byte
@@ -62,6 +64,7 @@ func (r *Reflector) RestoreVotes(data []byte) {
 		r.logger.Warn("the stored votes are unreadable, so this reflector votes only once every other has answered", "error", err)
 	}
 	r.disk.RestoreVotes(data)
+	r.networks.vote.hasOwnStore = data != nil
 	r.networks.vote.start(r, stored)
 }
 

@@ -14,6 +14,7 @@ const (
 	subtypeNetworkMarker
 	subtypeNetworkReport
 	subtypeNetworkVote
+	subtypeRackDefinition
 )
 
 // maxNetworkRecordLength exceeds the encoding of every vrf.Record.
@@ -54,6 +55,10 @@ type NetworkVote struct {
 	Data    []byte
 }
 
+// RackDefinition gives a reflector a subnet that a rack has, and its switch's table lacks.
+type RackDefinition struct{ vrf.Definition }
+
+func (*RackDefinition) isMessage() {}
 func (*NetworkVote) isMessage()    {}
 func (*NetworkMarker) isMessage()  {}
 func (*NetworkReport) isMessage()  {}
@@ -80,6 +85,9 @@ func appendNetworkMessage(buffer []byte, message Message) []byte {
 		}
 		output = output.begin(subtypeNetworkVote).putBool(message.IsFinal)
 		output.buffer = append(output.buffer, data...)
+	case *RackDefinition:
+		output = output.begin(subtypeRackDefinition)
+		output.buffer = message.Subnet.AppendTo(message.Network.AppendTo(output.buffer))
 	case *NetworkMarker:
 		output = output.begin(subtypeNetworkMarker).putInteger(message.ID, 8)
 	case *NetworkReport:
@@ -116,6 +124,11 @@ func readNetworkMessage(input *reader, kind subtype) Message {
 		message := &NetworkVote{IsFinal: input.readBool()}
 		message.Data, input.data = slices.Clone(input.data), nil
 		return message
+	case subtypeRackDefinition:
+		definition, rest, err := vrf.DecodeDefinition(input.data)
+		input.require(err == nil)
+		input.data = rest
+		return &RackDefinition{definition}
 	case subtypeNetworkMarker:
 		return &NetworkMarker{ID: input.readInteger(8)}
 	case subtypeNetworkReport:

@@ -57,10 +57,10 @@ func (state *SubnetState) IsEqual(other *SubnetState) bool {
 	return state.Version == other.Version && state.Network == other.Network && (state.Subnet == nil || IsEqual(state.Subnet, other.Subnet))
 }
 
-// Replaces reports whether a rack that has known takes state from a switch. A conflict changes no version, and a fabric
-// that has lost every record has the version zero.
+// Replaces reports whether a rack that has known takes state from a switch. A conflict changes no version. A fabric
+// that has lost every record has the version zero, and gets a routed subnet back from the rack.
 func (state *SubnetState) Replaces(known *SubnetState) bool {
-	return state.Version > known.Version || state.IsCurrent && (state.Version == known.Version || state.Version == 0)
+	return state.Version > known.Version || state.IsCurrent && (state.Version == known.Version || state.Version == 0 && known.Network == 0)
 }
 
 // Slot is the content of one slot of a rack. Declaration is nil if that is free.
@@ -84,6 +84,8 @@ const (
 	entryPageRequest
 	entryReportRequest
 	entryDatedSlot
+	entryDefinition
+	entryDefinitionRequest
 )
 
 func (state SubnetState) appendEntry(data []byte) []byte {
@@ -121,6 +123,14 @@ func (request PageRequest) appendEntry(data []byte) []byte {
 }
 
 func (ReportRequest) appendEntry(data []byte) []byte { return append(data, entryReportRequest) }
+
+func (definition Definition) appendEntry(data []byte) []byte {
+	return definition.Subnet.AppendTo(definition.Network.AppendTo(append(data, entryDefinition)))
+}
+
+func (request DefinitionRequest) appendEntry(data []byte) []byte {
+	return appendInteger(append(data, entryDefinitionRequest), request.VNI, 3)
+}
 
 // EncodeLinkEntries returns the bodies of the datagrams that carry entries.
 func EncodeLinkEntries(entries []LinkEntry) (bodies [][]byte) {
@@ -174,6 +184,13 @@ func (input *reader) readLinkEntry() LinkEntry {
 		return PageRequest{Page: int(input.readInteger(1))}
 	case entryReportRequest:
 		return ReportRequest{}
+	case entryDefinition:
+		definition, rest, err := DecodeDefinition(input.data)
+		input.require(err == nil)
+		input.data = rest
+		return definition
+	case entryDefinitionRequest:
+		return DefinitionRequest{VNI: input.readVNI()}
 	}
 	input.require(false)
 	return nil

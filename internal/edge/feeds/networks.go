@@ -52,6 +52,15 @@ func (s *Set) SendNetworkRecords(records []*vrf.Record) {
 	}
 }
 
+// SendDefinition sends a rack's definition to each usable feed, because only a reflector that has lost its store takes it.
+func (s *Set) SendDefinition(definition vrf.Definition) {
+	for _, f := range s.list {
+		if f.isUsable() && f.connection.GetBacklog() < s.Parameters.ChangeWindow {
+			f.connection.Send(&wire.RackDefinition{Definition: definition})
+		}
+	}
+}
+
 // sendNetworkBuckets answers the digests of the reflector of f, and returns when the next step is due.
 func (s *Set) sendNetworkBuckets(now fabric.Instant, f *feed) fabric.Instant {
 	if f.networks.HasUnsent() && f.networks.SendBuckets(&s.Networks, f.connection, s.Parameters.BulkWindow, s.Parameters.BulkBudget) <= 0 {

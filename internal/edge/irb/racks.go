@@ -24,6 +24,8 @@ const (
 type rackExchange struct {
 	// contradicted has the version of each VNI for which a rack has learned, from another switch, that its network has changed.
 	contradicted map[fabric.VNI]fabric.Sequence
+	// lost has an entry for each rack that has ever reported such a subnet.
+	lost map[fabric.RackID]lostSubnet
 	// hasReported holds the racks that have sent their digests since the last poll.
 	hasReported map[fabric.RackID]bool
 	pollAt      fabric.Instant
@@ -45,13 +47,18 @@ func (r *Router) ReceiveReport(now fabric.Instant, l *links.Link, p *packet.Pack
 		r.Drops[node.DropMalformed]++
 		return
 	}
-	var answers []vrf.LinkEntry
+	var answers, requests []vrf.LinkEntry
 	var records []*vrf.Record
 	for _, entry := range entries {
 		switch entry := entry.(type) {
 		case vrf.SubnetState:
 			answers = r.compareSubnet(l, &entry, answers)
 			records = r.withdrawOutdatedSubnet(l, &entry, records)
+			requests = r.requestLostSubnet(now, l, &entry, requests)
+		case vrf.DefinitionRequest:
+			answers = r.answerDefinitionRequest(l, entry.VNI, answers)
+		case vrf.Definition:
+			r.receiveDefinition(l, entry)
 		case vrf.SlotDigests:
 			answers = r.compareDigests(l, entry, answers)
 		case vrf.Slot:
@@ -62,6 +69,7 @@ func (r *Router) ReceiveReport(now fabric.Instant, l *links.Link, p *packet.Pack
 		r.SendRecords(records)
 	}
 	r.sendEntries(l, answers)
+	r.sendEntries(l, requests)
 }
 
 func (r *Router) compareSubnet(l *links.Link, reported *vrf.SubnetState, answers []vrf.LinkEntry) []vrf.LinkEntry {

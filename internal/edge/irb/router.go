@@ -44,6 +44,8 @@ type Components struct {
 	VerifyDestination forwarding.FrameHandler
 	// SendRecords gives the reflectors new declarations of this switch's racks.
 	SendRecords func(records []*vrf.Record)
+	// SendDefinition gives them a subnet that only a rack still has.
+	SendDefinition func(definition vrf.Definition)
 }
 
 // MakeRouter returns a router that reads device.Device.Networks.

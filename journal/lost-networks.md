@@ -1,0 +1,33 @@
+# Racks return the networks that every router has lost
+
+## The problem
+
+A network's records are on the reflectors' disks and in the switches' memory. A tester (a model) deleted every reflector's disk while the switches restarted. The racks restored the addresses,
+and the fabric was *settled* with no network. It even told the racks to forget their subnets. Two more scripts had the same root: a restore lost each subnet that was added after the backup,
+and repeating the calls before a late restore gave each network a second ID, so that neither was routed.
+
+## Options
+
+| option | why not |
+|---|---|
+| Only report the loss | it stays, as the fallback. The racks already had most of the data |
+| Derive a network's ID from its name and L3 VNI, so that a repeated call merges with the backup | reasoned: with its tombstone lost, a name that another tenant reuses would revive the former tenant's subnets |
+| Send the records as a call of the vote | after the loss of all disks a vote needs every reflector, and the use of a network must need no quorum |
+| Put the name and L3 VNI in each report | up to 150 bytes per tenant segment and link, four times a second |
+| **A rack fetches the two records once, and returns them on request** | chosen |
+
+The records keep their IDs and sequence numbers, so they merge like those of an old store: any later tombstone wins, and a late restore adds no rival.
+
+## Trust
+
+A rack is trusted only for its own tenant segments. So a switch passes on only those, and a reflector takes a definition only if it changes no existing network and causes no conflict.
+That still lets a rack add one of its unrouted segments to a network whose ID it knows. A reflector therefore takes definitions only in the first hour after a start without votes on its disk:
+an empty one, a backup, or its first start in 0.5.
+
+## What it does not cover
+
+- A network or subnet without a port in any rack is lost, and nobody reports it. If it is created again, a late restore still gives a conflict, which is reported.
+- After that hour, or with a conflict, the switch has the reason `subnet_lost` until the subnet is added again. It waits until the version is 5 s old, because a rack usually learns a new subnet before its second switch.
+- A rack process that was stopped throughout a removal, and still has a port in that subnet, revives it after the loss of all tombstones, as a backup would.
+
+Cost: two link entries, one message, and about 60 bytes per subnet in a rack's store.
