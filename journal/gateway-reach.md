@@ -16,11 +16,11 @@ IPs past the limit of bindings, behind `proxy_ndp`, and with a virtual MAC in th
 The probe's MAC has 24 free bits, which hold the low bits of the router ID. The VM's switch tries the 256 IDs that fit. It returns only an answer that it would also have forwarded to a guest, so a declared IP stays protected.
 The table precedes the cache whenever a switch would answer from it.
 
-**Cost:** such an IP in use causes one broadcast per 5 s and ingress.
+**Cost:** such an IP in use causes 2.5 unicast probes a second per ingress. The first version broadcast every 5 s instead, and so [missed a failover](bugs/gateway-ignores-announcement-of-unbound-ip.md) for that long.
 
 ## A dead rack
 
-The gateway searches whenever a switch would flood the request: the owner is disputed, or no reflector hears a switch of its rack. It keeps sending to the owner meanwhile. A cached flow tests the same condition, on the next hop that it loads anyway.
+The gateway searches whenever a switch would flood the request: the owner is disputed, or no reflector hears a switch of its rack. It keeps sending to the owner meanwhile, and probes that alone first. A wrong guess was that a broadcast is harmless because bridging floods too: a bridged sender confirms its entry by unicast, and the broadcast [gave the IP away](bugs/gateway-search-takes-ip-of-cut-off-vm.md). A cached flow tests the same condition, on the next hop that it loads anyway.
 A rack of 20,000 addresses could take every search of a network, so searches for which no frame waits get half of them.
 
 ## Prefixes

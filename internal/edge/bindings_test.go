@@ -292,12 +292,3 @@ func TestSearchWithdrawsIPv6UnlessItIsTheLastProbeTarget(t *testing.T) {
 		}
 	}
 }
-
-func TestReclaimOfSiblingCountsForTheRack(t *testing.T) {
-	f := newConvergedFixture(t)
-	f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 1), newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 2))
-	f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 3), newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 4))
-	if f.runGuest(time.Second, true, true); len(f.reflector.Bindings) != 0 {
-		t.Errorf("advertised %+v, expected no second reclaim", f.reflector.Bindings)
-	}
-}

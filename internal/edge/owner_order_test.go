@@ -192,8 +192,8 @@ func TestNewRouteClaimsItsIPFromBinding(t *testing.T) {
 	partial.send(route)
 	for name, f := range map[string]*fixture{
 		"on demand": partial,
-		"feed": newFixture(t, slices.Concat(listRemoteRoutes(), []wire.Message{newRemoteOwner(fabric.RankUse, 0), route})...),
-		"join": newJoiningFixture(config.ImportLocal, copyAsBulk(newAddressUpdate(remoteMAC, 2, 1)), copyAsBulk(newRemoteOwner(fabric.RankUse, 0)), copyAsBulk(route)),
+		"feed":      newFixture(t, slices.Concat(listRemoteRoutes(), []wire.Message{newRemoteOwner(fabric.RankUse, 0), route})...),
+		"join":      newJoiningFixture(config.ImportLocal, copyAsBulk(newAddressUpdate(remoteMAC, 2, 1)), copyAsBulk(newRemoteOwner(fabric.RankUse, 0)), copyAsBulk(route)),
 	} {
 		f.echoBindings()
 		if f.runServiceGuest(2*time.Second, true); f.getServiceBinding().MAC != localMAC {

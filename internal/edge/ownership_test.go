@@ -200,3 +200,16 @@ func TestDeclaredIPsDoNotCountTowardTheLimitOfBindings(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswerToGatewayTakesNoIPFromOwnerThatAnswers(t *testing.T) {
+	for probe, expected := range map[packet.Probe]fabric.MAC{packet.GetSearchProbe(): localMAC, packet.GetGatewayProbe(remoteSwitch.RouterID): remoteMAC} {
+		f := newConvergedFixture(t)
+		f.send(newRemoteOwner(fabric.RankUse, 0))
+		f.echoBindings()
+		request, _ := packet.DecodeARP(packet.AppendIPProbe(nil, probe, fabric.BroadcastMAC, serviceIPv4.ToIP()))
+		f.receiveGuestFrame(packet.Packet{Frame: packet.AppendARPReply(nil, &request, localMAC)})
+		if f.runServiceGuest(time.Second, false); f.getServiceBinding().MAC != expected {
+			t.Errorf("after an answer to %+v the binding is %+v, expected one of %v", probe, f.getServiceBinding(), expected)
+		}
+	}
+}

@@ -9,6 +9,6 @@ Found by a tester (a model).
 - **Cause:** `fragmentFlows.hashFlow` never expires a slot, and prefers it to the ports of a first fragment. Each connected socket has its own sequence of IP IDs.
 - **0.4:** misroutes 5,400 of 12,000.
 
-Not fixed.
+Fix: a first fragment replaces the slot, unless a later fragment of its datagram is waiting for it. `irb.TestFragmentsKeepTheHashOfTheirFlow` has the case.
 
 The test is `test/bugs/forwarding/fragments_take_next_hop_of_other_flow.py`.

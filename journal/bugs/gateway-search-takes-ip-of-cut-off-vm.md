@@ -9,6 +9,6 @@ Found by a tester (a model).
 - **Cause:** `Router.resolveHost` searches for each IP of a rack that no reflector hears. The other guest answers, `findPrevailingOwner` yields because `canProbeRack` is false, and the cut-off switch cannot advertise a reclaim.
 - **0.4:** passes, so this is a regression.
 
-Not fixed.
+Fix: the gateway first probes the table's owner alone, through the path that its frames take, and broadcasts only after two misses. A cut-off switch returns that answer like any other. Cost: an IP leaves a dead rack about 0.4 s later. `irb.TestUnheardOwnerThatAnswersCausesNoBroadcast` has the case.
 
 The test is `test/bugs/forwarding/gateway_search_takes_ip_of_cut_off_vm.py`.

@@ -9,6 +9,6 @@ Found by a tester (a model).
 - **Cause:** The migration renews the address, so `FindIPOwner` reports a dispute and the gateway searches. Both guests answer, and in `ipClaim.outranks` an answer to a search takes an undeclared binding although its owner answers.
 - **0.4:** fails too.
 
-Not fixed.
+Fix: an answer to the gateway is an ordinary claim. Only the search of a verification shows that the owner has missed its probes. `edge.TestAnswerToGatewayTakesNoIPFromOwnerThatAnswers` has the case.
 
 The test is `test/bugs/forwarding/migration_returns_ip_to_former_owner.py`.

@@ -19,6 +19,6 @@ With both guests keeping the IP, the former owner won 2 of 40 failovers before t
 
 **Cost:** up to 12 probes per switch and reclaim. A former owner that wins that race, and keeps the IP for over 5 s, is still corrected only by the next request.
 
-Tests: the script, `TestReclaimOfSiblingCountsForTheRack`, `TestReclaimedIPIsWithdrawnAfterItsRemoval`.
+A former owner [no longer reclaims at an equal rank](../ip-owner-function.md#reclaims), which has replaced that fix. Tests: the script, `TestFormerOwnerOfEqualRankReclaimsOnlyFromSilentOwner`.
 
 The script is `test/bugs/forwarding/overlapping_failover_restores_former_owner.py`.

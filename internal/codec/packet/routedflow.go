@@ -11,7 +11,8 @@ type RoutedFlow struct {
 	// Hash covers the IP addresses, and the ports if the packet has them. An ICMP error has that of the packets which answer the one that it quotes.
 	Hash uint64
 	// Datagram is zero unless the packet is a fragment. It is equal for the fragments of one datagram, of which only the first has ports.
-	Datagram uint64
+	Datagram        uint64
+	IsLaterFragment bool
 }
 
 // DecodeRoutedFlow takes a frame of at least EthernetHeaderSize bytes.
@@ -22,7 +23,7 @@ func DecodeRoutedFlow(frame []byte) (flow RoutedFlow) {
 	}
 	source, destination := ip.hashAddresses()
 	if ip.isFragment {
-		flow.Datagram = Mix(source^Mix(destination^uint64(ip.fragmentID))) | 1
+		flow.Datagram, flow.IsLaterFragment = Mix(source^Mix(destination^uint64(ip.fragmentID)))|1, ip.transport == nil
 	}
 	ports := ip.getPorts()
 	if quoted.parseIP(GetEtherType(frame), ip.getQuote()); quoted.data != nil {

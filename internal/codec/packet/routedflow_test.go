@@ -21,7 +21,7 @@ func TestRoutedFlowIgnoresMACsAndFollowsTheQuoteOfAnError(t *testing.T) {
 			t.Errorf("%v: the flow depends on a MAC, or not on a port", client)
 		}
 		if actual := DecodeRoutedFlow(AppendICMPError(nil, encode(6, server, client, 80, 1000), NewICMPTooBig(1280), router)); actual != expected {
-			t.Errorf("%v: the error has the flow %x, expected %x", client, actual, expected)
+			t.Errorf("%v: the error has the flow %+v, expected %+v", client, actual, expected)
 		}
 	}
 }

@@ -14,9 +14,11 @@ import (
 // sender finds them by flooding, and keeps the answer. So does the gateway: its probe names its switch, to which the answer returns.
 
 const (
-	// An answer spares the search for answerFreshTime, and is used until the next search has ended.
-	answerFreshTime = 5 * time.Second
-	answerLifetime  = answerFreshTime + searchTimeout
+	// No announcement reaches this cache. So an answer that only it has is confirmed after answerFreshTime, and a frame waits for that
+	// after answerUseTime. An answer of the table's owner is confirmed after ownerFreshTime.
+	answerFreshTime, answerUseTime = 400 * time.Millisecond, 1200 * time.Millisecond
+	ownerFreshTime                 = 5 * time.Second
+	answerLifetime                 = ownerFreshTime + searchTimeout
 	// One tenant segment gets at most half of maxAnswers.
 	maxAnswers = 1 << 14
 )
@@ -63,30 +65,46 @@ func (cache *answerCache) deleteExpired(now fabric.Instant) {
 	}
 }
 
-// hostResolution is the MAC to which the packets for an IP go, or zero.
+// hostResolution is the MAC to which the packets for an IP go, or zero if they must wait.
 type hostResolution struct {
 	mac fabric.MAC
 	// isCertain means that a switch would not flood a request for the IP. needsSearch is its opposite, unless an answer is fresh.
 	isCertain, needsSearch bool
+	// candidate, unless zero, is probed alone at first, with probeTimeout. A broadcast would let any guest that answers take its place.
+	candidate    fabric.MAC
+	probeTimeout time.Duration
 }
 
 // resolveHost requires that the table of tenant decides ip.
 func (r *Router) resolveHost(now fabric.Instant, tenant *tenants.Segment, ip fabric.IP) hostResolution {
 	owner := tenant.FindIPOwner(ip)
-	if owner.IsUndisputed && r.Paths.IsRackHeard(r.Paths.GetOrCreateRack(owner.Location)) {
+	isHeard := owner.MAC != 0 && r.Paths.IsRackHeard(r.Paths.GetOrCreateRack(owner.Location))
+	if owner.IsUndisputed && isHeard {
 		return hostResolution{mac: owner.MAC, isCertain: true}
 	}
+	host := hostResolution{mac: owner.MAC, needsSearch: true, probeTimeout: candidateTimeout + r.DefaultRoundTrip}
 	answer, isKnown := r.pending.answers.byKey[fabric.BindingKey{VNI: tenant.VNI(), IP: ip}]
-	if isKnown && r.Tenants.LookUpAddress(now, tenant, answer.mac) {
-		if location, _ := tenant.GetLocation(answer.mac); location != fabric.NoRack {
-			return hostResolution{mac: answer.mac, needsSearch: now.Sub(answer.receivedAt) >= answerFreshTime}
+	if location, _ := tenant.GetLocation(answer.mac); isKnown && r.Tenants.LookUpAddress(now, tenant, answer.mac) && location != fabric.NoRack {
+		host.mac, host.candidate = answer.mac, answer.mac
+		switch age := now.Sub(answer.receivedAt); {
+		case answer.mac == owner.MAC:
+			host.needsSearch = age >= ownerFreshTime
+		case age < answerUseTime:
+			host.needsSearch = age >= answerFreshTime
+		default:
+			host.mac, host.probeTimeout = 0, waitingCandidateTimeout
 		}
+		return host
+	}
+	if !isHeard {
+		// Its switch can defend the IP against no other answer.
+		host.candidate = owner.MAC
 	}
 	// The order of two live claims does not show which guest has the IP, so a frame waits for the answer if a search can bring one.
 	if hasTwoClaims := owner.RouteCount > 1 || owner.RouteCount == 1 && owner.Route.MAC != owner.MAC; hasTwoClaims && !owner.IsUndisputed && r.IsOnline {
-		return hostResolution{needsSearch: true}
+		host.mac = 0
 	}
-	return hostResolution{mac: owner.MAC, needsSearch: true}
+	return host
 }
 
 // ReturnSearchAnswer passes p, the answer of a rack's VM to a search probe, to the switch that the probe has named, if any.
@@ -109,8 +127,8 @@ func (r *Router) ReceiveSearchAnswer(now fabric.Instant, p *packet.Packet) {
 	if current == nil && !isKnown || tenant == nil || claim.Kind != packet.ClaimByReply {
 		return
 	}
-	// The MAC in use has then missed a probe.
-	isSilent := !isKnown || current != nil && current.probeCount > 1 && previous.receivedAt < current.expiresAt.Add(-searchTimeout)
+	// Another MAC gets a probe only after the one in use has missed its own.
+	isSilent := !isKnown || current != nil && previous.receivedAt < current.expiresAt.Add(-searchTimeout)
 	if isSilent || claim.MAC == previous.mac || claim.MAC == tenant.FindIPOwner(key.IP).MAC {
 		if queue.answers.add(key, searchAnswer{claim.MAC, now}); current != nil {
 			current.hasAnswer = true

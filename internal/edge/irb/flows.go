@@ -147,8 +147,12 @@ func (flows *fragmentFlows) hashFlow(frame []byte) uint64 {
 		flows.slots = make([]packet.RoutedFlow, fragmentSlotCount)
 	}
 	slot := &flows.slots[decoded.Datagram>>1%fragmentSlotCount]
-	if slot.Datagram != decoded.Datagram {
+	switch {
+	case slot.Datagram != decoded.Datagram, !slot.IsLaterFragment && !decoded.IsLaterFragment:
+		// A second first fragment is of another datagram, because each socket has its own identifications.
 		*slot = decoded
+	case !decoded.IsLaterFragment:
+		slot.IsLaterFragment = false
 	}
 	return slot.Hash
 }

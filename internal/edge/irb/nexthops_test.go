@@ -50,9 +50,13 @@ func TestGatewayKeepsTheMACThatAnswersForAnUnboundIP(t *testing.T) {
 
 		f.runFor(answerFreshTime)
 		f.requireHost(ip, hostMAC)
-		f.runFor(searchInterval + 20*time.Millisecond)
+		f.runFor(candidateProbeCount * (candidateTimeout + f.DefaultRoundTrip + 20*time.Millisecond))
 		f.answerSearch(ip, otherMAC)
 		f.requireHost(ip, otherMAC)
+
+		if f.runFor(answerUseTime); f.routePacket(red, ip).frame != nil {
+			t.Errorf("switch %v: a packet followed an answer that is %v old", id, answerUseTime)
+		}
 	}
 }
 
@@ -61,18 +65,30 @@ func TestCachedFlowToDeadRackStartsSearch(t *testing.T) {
 	f.writeHost(getSubnetVNI(red, 1), hostMAC, remoteRack, "10.0.1.5")
 	f.requireHost("10.0.1.5", hostMAC)
 	f.Paths.ApplyAttachment(f.now, &fabric.Attachment{Rack: remoteRack, Switch: remoteSwitch.RouterID, Sequence: 2, Endpoint: remoteSwitch.Address, State: fabric.LinkDown})
-	for index := range 50 {
+	for range 100 {
 		// Another change of the table neither ends the search nor repeats its probe.
 		f.routePacket(red, "10.0.1.5")
 		f.runFor(10 * time.Millisecond)
-		if index > 0 {
-			f.writeHost(getSubnetVNI(red, 1), otherMAC, remoteRack)
-		} else if f.Counters.HostSearches != 1 {
-			t.Fatalf("HostSearches is %d after the first packet, expected 1", f.Counters.HostSearches)
-		}
+		f.writeHost(getSubnetVNI(red, 1), otherMAC, remoteRack)
 	}
 	if f.Counters.HostSearches != 1 {
-		t.Errorf("HostSearches is %d after 500 ms, expected 1", f.Counters.HostSearches)
+		t.Errorf("HostSearches is %d after 1 s, expected 1", f.Counters.HostSearches)
+	}
+}
+
+func TestUnheardOwnerThatAnswersCausesNoBroadcast(t *testing.T) {
+	const ip = "10.0.1.5"
+	f := newFixture(t, 7)
+	f.writeHost(getSubnetVNI(red, 1), hostMAC, remoteRack, ip)
+	f.Paths.SetView(f.now, []fabric.RouterID{firstVTEP}, true)
+	for range 3 {
+		f.routePacket(red, ip)
+		f.runFor(candidateTimeout)
+		f.answerSearch(ip, hostMAC)
+		f.runFor(ownerFreshTime)
+	}
+	if f.Counters.HostSearches != 0 {
+		t.Errorf("HostSearches is %d, expected 0", f.Counters.HostSearches)
 	}
 }
 
@@ -113,6 +129,11 @@ func TestFragmentsKeepTheHashOfTheirFlow(t *testing.T) {
 	first[flagsOffset], second[flagsOffset], second[flagsOffset+1] = 0x20, 0, 3
 	if hashes := []uint64{flows.hashFlow(whole), flows.hashFlow(first), flows.hashFlow(second)}; len(slices.Compact(hashes)) != 1 {
 		t.Errorf("a datagram and two fragments have the hashes %x, expected one", hashes)
+	}
+	const sourcePortOffset = packet.EthernetHeaderSize + 20
+	whole[sourcePortOffset], first[sourcePortOffset] = 1, 1
+	if expected := flows.hashFlow(whole); flows.hashFlow(first) != expected || flows.hashFlow(second) != expected {
+		t.Error("the fragments of another flow with the same identification have the hash of the first flow")
 	}
 }
 

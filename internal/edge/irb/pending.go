@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/edge/tenants"
 )
 
 // The gateway finds a silent host with the search probe, whose answer any switch takes as a claim. So the record arrives
@@ -16,6 +17,10 @@ import (
 const (
 	// A host gets a probe every searchInterval until searchTimeout, as from Linux.
 	searchInterval, searchTimeout = time.Second, 3 * time.Second
+	// A MAC that has had the IP first gets candidateProbeCount probes of its own. Each has a round trip and candidateTimeout, or only
+	// waitingCandidateTimeout if its last answer is too old for the frames.
+	candidateProbeCount                       = 2
+	candidateTimeout, waitingCandidateTimeout = 150 * time.Millisecond, 20 * time.Millisecond
 	// retryInterval bounds the scans of the searches.
 	retryInterval = 2 * time.Millisecond
 	// The limits of a network bound the probes that a scan of its subnets causes.
@@ -110,7 +115,7 @@ func (r *Router) holdFrame(now fabric.Instant, q *request, hop *nextHop) {
 	queue.addUsage(current.network, 0, 1)
 }
 
-// advancePending has no deadline for a probe or a timeout, because BFD wakes the switch often enough.
+// advancePending has a deadline only for waitingCandidateTimeout. BFD wakes the switch often enough for the other times.
 func (r *Router) advancePending(now fabric.Instant) fabric.Instant {
 	queue := &r.pending
 	if queue.answers.deleteExpired(now); len(queue.searches) == 0 {
@@ -127,7 +132,23 @@ func (r *Router) advancePending(now fabric.Instant) fabric.Instant {
 	if queue.searches = slices.DeleteFunc(queue.searches, func(current *search) bool { return queue.byKey[current.key] != current }); len(queue.searches) == 0 {
 		queue.searches, queue.byKey, queue.usage = nil, nil, nil
 	}
+	if len(queue.answers.byKey) > 0 && queue.usage[0].frameCount > 0 {
+		return now.Add(waitingCandidateTimeout)
+	}
 	return fabric.Never
+}
+
+func (r *Router) sendProbe(now fabric.Instant, tenant *tenants.Segment, current *search) {
+	host, probe := r.resolveHost(now, tenant, current.key.IP), packet.GetGatewayProbe(r.Config.RouterID)
+	p := packet.Packet{VNI: current.key.VNI, Ingress: r.Config.RouterID}
+	if current.probeCount++; host.candidate != 0 && current.probeCount <= candidateProbeCount {
+		current.probeAt, p.Frame = now.Add(host.probeTimeout), packet.AppendIPProbe(nil, probe, host.candidate, current.key.IP)
+		r.Forwarder.RouteUnicast(now, tenant, &p, now)
+		return
+	}
+	r.Counters.HostSearches++
+	current.probeAt, p.Frame = now.Add(searchInterval), packet.AppendIPProbe(nil, probe, fabric.BroadcastMAC, current.key.IP)
+	r.Forwarder.FloodFrame(now, tenant, &p)
 }
 
 func (r *Router) advanceSearch(now fabric.Instant, current *search) {
@@ -145,10 +166,7 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 	// A probe names an IP of the network, so the search ends when its tenant segment leaves that.
 	if !isExpired && !isFound && (hasIP || !hasChanged) && r.findNetwork(origin{vni: current.key.VNI}) == current.network {
 		if hasIP && isResolved && now >= current.probeAt && r.IsOnline {
-			current.probeAt, current.probeCount = now.Add(searchInterval), current.probeCount+1
-			r.Counters.HostSearches++
-			r.output = packet.AppendIPProbe(r.output[:0], packet.GetGatewayProbe(r.Config.RouterID), fabric.BroadcastMAC, current.key.IP)
-			r.Forwarder.FloodFrame(now, tenant, &packet.Packet{VNI: current.key.VNI, Ingress: r.Config.RouterID, Frame: r.output})
+			r.sendProbe(now, tenant, current)
 		}
 		return
 	}

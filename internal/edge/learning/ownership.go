@@ -19,7 +19,7 @@ type claimBasis uint8
 const (
 	basisOrdinary claimBasis = iota
 	basisAnnouncement
-	// basisSearch is the answer to a broadcast probe, which is sent only after the owner has missed its own.
+	// basisSearch is the answer to the broadcast probe of a verification, which is sent only after the owner has missed its own.
 	basisSearch
 )
 
@@ -120,15 +120,10 @@ func (t *bindingTask) isDue(now fabric.Instant) bool {
 	return now >= t.dueAt
 }
 
-// isWithheldFor reports whether the frames of claim wait for the verification of owner, a result of findPrevailingOwner.
-func (claim ipClaim) isWithheldFor(owner *fabric.Binding) bool {
-	return owner.MAC != 0 && mayBeDeclared(owner) && claim.rank != fabric.RankDeclared
-}
-
 // withholdFrame reports whether p, which makes claim, must reach no guest yet, because it would redirect the traffic of a
 // declared IP. t is the task of claim, or nil. It keeps a copy of p, in case the owner is silent or has no declaration.
 func (neighborCache *NeighborCache) withholdFrame(now fabric.Instant, t *bindingTask, owner *fabric.Binding, claim ipClaim, p *packet.Packet) bool {
-	if !claim.isWithheldFor(owner) {
+	if owner.MAC == 0 || !mayBeDeclared(owner) || claim.rank == fabric.RankDeclared {
 		return false
 	}
 	if neighborCache.Counters.ClaimsWithheld++; t == nil {

@@ -181,18 +181,18 @@ func (learner *Learner) resumeLookups(now fabric.Instant, tenant *tenants.Segmen
 }
 
 // ReceiveSearchReply learns the sender, and starts to confirm its IP unless the table already has it. It reports
-// whether a guest would have got that reply to its own request.
+// whether no other owner prevails.
 func (learner *Learner) ReceiveSearchReply(now fabric.Instant, l *links.Link, source fabric.Key, p *packet.Packet) (isPermitted bool) {
 	arp, _ := packet.DecodeARP(p.Frame)
 	tenant, asserted := learner.LearnSource(now, l, source, p, &arp), packet.DecodeIPClaim(p.Frame)
 	claim := newFrameClaim(p, asserted)
 	isChange := asserted.MAC == source.MAC && changesBinding(tenant, claim, asserted)
-	if claim.rank != fabric.RankDeclared {
+	// The gateway may search while the owner still answers.
+	if claim.rank != fabric.RankDeclared && packet.GetDestination(p.Frame) == packet.GetRackMAC(fabric.NoRack) {
 		claim.basis = basisSearch
 	}
 	if isChange {
 		learner.neighborCache.confirmBinding(now, l, tenant, claim)
 	}
-	owner := learner.neighborCache.findPrevailingOwner(l, tenant, claim)
-	return !claim.isWithheldFor(&owner)
+	return learner.neighborCache.findPrevailingOwner(l, tenant, claim).MAC == 0
 }

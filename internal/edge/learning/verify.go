@@ -86,7 +86,7 @@ func (neighborCache *NeighborCache) newSearchPacket(l *links.Link, tenant *tenan
 
 // ReceiveVerificationRequest reports whether it consumed p. Otherwise p is forwarded like any frame.
 func (neighborCache *NeighborCache) ReceiveVerificationRequest(now fabric.Instant, p *packet.Packet) bool {
-	if !packet.IsSearchMAC(packet.GetSource(p.Frame)) {
+	if packet.GetSource(p.Frame) != packet.GetRackMAC(fabric.NoRack) {
 		return false
 	}
 	l, tenant := neighborCache.links.Find(p.Rack), neighborCache.tenants.Find(p.VNI)
