@@ -38,6 +38,8 @@ A second table for them would have held the indexes of 125,000 records twice.
 | Forward calls to the lowest router ID | reasoned: a paused one executes a forwarded `delete` minutes later, after its repetition and a new `create` have succeeded |
 | **Offer them with each promise** | chosen. An offer is tied to a ballot, so it dies with that round. 1,000 calls at 1, 6 or 48 of 48 members take 1.0 to 1.1 s of simulated time |
 
+A call is offered for 20 s at most, by the reflector's own clock, so a pause of its origin does not prolong it. One round plans 256 calls, which takes 2.6 ms beside 25,000 networks (`BenchmarkPlanRound`).
+
 A round proceeds at a quorum, so a busy majority would starve a distant origin. A promise that comes too late therefore makes the next round wait for that member, for at most 500 ms.
 
 **A call takes effect at most once.** A round that fails may still be adopted. Planning its calls again would create a network a second time, after another client has seen and deleted the first.
@@ -68,7 +70,7 @@ About 6,700 calls pass, of which 19 had no result. With 0.4 the third group of c
 
 ## Costs
 
-One run each of `evpn lab run`, with one reflector per site, 10 ms within a region and 150 ms between any two, 20 moves a second, and stores in memory. The nodes and the 1,000 client threads shared 4 cores.
+One run each of `evpn lab run`, when a batch still had 128 calls, with one reflector per site, 10 ms within a region and 150 ms between any two, 20 moves a second, and stores in memory. The nodes and the 1,000 client threads shared 4 cores.
 
 | reflectors | one call, median (0.4) | 1,000 at once, at all reflectors / at one (0.4) | p99 of a move without calls / with them (0.4) |
 |---|---|---|---|

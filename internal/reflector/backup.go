@@ -39,7 +39,7 @@ func (r *Reflector) StartCheckpoint(now fabric.Instant, isForced bool, racks []f
 		r.server.Tracker.Require(now)
 		// Each call that has succeeded is in two tables, so one of two voters has them all.
 		if member := r.networks.vote.member; len(r.neighbors) > 1 || !member.GetState().IsVoter {
-			c.networkRead = member.Submit(encodeJSON(networkRequest{}))
+			c.networkRead = member.Submit(encodeJSON(networkRequest{}), fabric.Never)
 		}
 	}
 	return c

@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type NetworkChange struct {
 	// call is nil until the request is submitted, and result until the call is done.
 	call   *voting.Call
 	result *networkResult
+	// expiresAt is when the caller gives up.
+	expiresAt fabric.Instant
 	// position and ackID cover the table of the time at which result arrived.
 	position durability.Position
 	ackID    uint64
@@ -53,7 +56,8 @@ func (change *NetworkChange) awaitResult(now fabric.Instant) error {
 		if err := change.request.Validate(); err != nil {
 			return err
 		}
-		change.call = service.vote.member.Submit(encodeJSON(change.request))
+		change.expiresAt = cmp.Or(change.expiresAt, now.Add(api.NetworkChangeTimeout))
+		change.call = service.vote.member.Submit(encodeJSON(change.request), change.expiresAt)
 	}
 	if !change.call.IsDone {
 		return fmt.Errorf("%w: %s; the call may still take effect, and can be repeated", node.ErrNotReady, service.vote.describeObstacle())

@@ -159,11 +159,11 @@ func (service *networkService) advance(now fabric.Instant) fabric.Instant {
 	}
 	if isDue := len(service.changes) > 0 || service.markers.isDue; isDue && now >= service.flushAt {
 		service.sendChanges(r.clients, &wire.NetworkRecords{Records: service.changes})
-		service.sendChanges(r.mesh, &wire.NetworkRecords{Records: service.relayed})
-		service.changes, service.relayed = nil, nil
-		for _, p := range r.mesh {
+		for index, p := range r.mesh {
+			service.sendChanges(r.mesh[index:index+1], &wire.NetworkRecords{Records: service.listUnsentRelays(p)})
 			p.networks.relayedCount = 0
 		}
+		service.changes, service.relayed = nil, nil
 		service.markers.noteFlush()
 		service.flushAt = now.Add(min(time.Duration(len(r.connections))*wakeUpCost, maxNetworkPause))
 	} else if isDue {
@@ -183,6 +183,15 @@ func (service *networkService) flushOriginated() {
 		service.sendChanges(service.reflector.mesh, &wire.NetworkRecords{Records: service.originated})
 		service.originated = nil
 	}
+}
+
+// listUnsentRelays returns relayed without the definitions that sendDefinitions has given p.
+func (service *networkService) listUnsentRelays(p *peer) []*vrf.Record {
+	count := p.networks.relayedCount
+	if count == 0 {
+		return service.relayed
+	}
+	return append(slices.DeleteFunc(slices.Clone(service.relayed[:count]), (*vrf.Record).IsDefinition), service.relayed[count:]...)
 }
 
 // sendDefinitions reports whether p, a reflector, has been sent every definition of the table, and has room for another message.

@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -126,5 +127,22 @@ func TestBackupNamesTheReflectorsThatDoNotVote(t *testing.T) {
 	f.RunFor(networkReadTimeout/2 + 100*time.Millisecond)
 	if err := checkpoint.checkQuorum(); err == nil || !strings.Contains(err.Error(), "reflector "+meshPeer.RouterID.String()+" has not voted") {
 		t.Errorf("the checkpoint returned %v, expected an error that names the reflector without a vote", err)
+	}
+}
+
+// BenchmarkPlanRound plans the calls of a full round, which is one step of the event loop, beside 25,000 networks.
+func BenchmarkPlanRound(b *testing.B) {
+	f := newReleaseFixture()
+	for index := range 25_000 {
+		f.reflector.networks.table.Merge(&vrf.Record{Key: vrf.GetNetworkKey(vrf.NetworkID(10 + index)), Sequence: 1, Value: &vrf.Network{Name: fmt.Sprint("tenant-", index), VNI: fabric.VNI(10_000 + index)}})
+	}
+	var requests [][]byte
+	for index := range 256 {
+		requests = append(requests, encodeJSON(networkRequest{Call: vrf.Call{Operation: vrf.AddSubnet, Network: fmt.Sprint("tenant-", index), VNI: fabric.VNI(1000 + index), Subnet: *reassignedSubnet}}))
+	}
+	for b.Loop() {
+		if records, _ := f.reflector.networks.vote.Plan(f.Now, nil, requests); len(records) != len(requests) {
+			b.Fatalf("%d records were planned, expected %d", len(records), len(requests))
+		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"bilvane.example/evpn/internal/lab/topology"
 )
 
-// networkCallLimit lets the calls share commits.
-const networkCallLimit = 64
+// networkCallLimit fills one round of the vote while the callers of the last get their answers.
+const networkCallLimit = 512
 
 // createNetworks gives the topology's networks to the first reflector, if that is among reflectors, those of this host.
 // A network that arrives after the VMs only makes a switch import more, for which the start waits.
@@ -30,9 +30,9 @@ func (instance *lab) createNetworks(ctx context.Context, reflectors []topology.N
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
 			network, subnets := layout.DescribeNetwork(index)
-			_, err := api.CreateNetwork.Call(ctx, client, network)
+			err := repeatUntilReady(ctx, api.CreateNetwork, client, network)
 			for ; err == nil && len(subnets) > 0; subnets = subnets[1:] {
-				_, err = api.AddSubnet.Call(ctx, client, subnets[0])
+				err = repeatUntilReady(ctx, api.AddSubnet, client, subnets[0])
 			}
 			if err != nil {
 				return fmt.Errorf("create %s: %w", network.Name, err)
@@ -41,4 +41,13 @@ func (instance *lab) createNetworks(ctx context.Context, reflectors []topology.N
 		})
 	}
 	return group.Wait()
+}
+
+// repeatUntilReady outlasts the start of the last reflector, without which none votes. Each attempt waits in the reflector.
+func repeatUntilReady[Request any](ctx context.Context, operation api.Operation[Request, api.Network], client api.Poster, request Request) error {
+	for {
+		if _, err := operation.Call(ctx, client, request); api.GetErrorCode(err) != api.CodeNotReady {
+			return err
+		}
+	}
 }

@@ -66,7 +66,7 @@ func (member *Member) castVote(now fabric.Instant, p *peer, request *Message) {
 	if request.Kind == KindAccept {
 		state.Accepted, member.mayBeUnresolved = request.Proposal, true
 	} else {
-		answer.Kind, answer.Batch = KindPromise, member.offerBatch(request.Ballot)
+		answer.Kind, answer.Batch = KindPromise, member.offerBatch(now, request.Ballot)
 		if state.Accepted.Ballot.Compare(request.Known) > 0 {
 			answer.Proposal = state.Accepted
 		}

@@ -1,9 +1,13 @@
 package voting
 
-import "slices"
+import (
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+)
 
 // maxBatchCalls bounds the calls of a Batch.
-const maxBatchCalls = 128
+const maxBatchCalls = 256
 
 // Call is one request. It takes effect at most once.
 type Call struct {
@@ -13,11 +17,12 @@ type Call struct {
 	IsDone bool
 	Result []byte
 
-	isCanceled bool
+	// expiresAt ends the offers. A member that was paused would otherwise offer a call whose caller has long gone on.
+	expiresAt fabric.Instant
 }
 
 // Cancel ends the attempts. A call that was offered may still take effect.
-func (call *Call) Cancel() { call.isCanceled = true }
+func (call *Call) Cancel() { call.expiresAt = 0 }
 
 // callQueue holds the calls whose origin is this member.
 type callQueue struct {
@@ -26,27 +31,27 @@ type callQueue struct {
 	batchID          Ballot
 }
 
-// Submit queues a call with request.
-func (member *Member) Submit(request []byte) *Call {
-	call := &Call{Request: request}
+// Submit queues a call with request, which is offered until expiresAt.
+func (member *Member) Submit(request []byte, expiresAt fabric.Instant) *Call {
+	call := &Call{Request: request, expiresAt: expiresAt}
 	member.waiting = append(member.waiting, call)
 	return call
 }
 
-// hasCalls also drops the canceled calls at the head of the queue.
-func (queue *callQueue) hasCalls() bool {
-	if !slices.ContainsFunc(queue.offered, func(call *Call) bool { return !call.isCanceled }) {
+// hasCalls also drops the expired calls at the head of the queue.
+func (queue *callQueue) hasCalls(now fabric.Instant) bool {
+	if !slices.ContainsFunc(queue.offered, func(call *Call) bool { return now < call.expiresAt }) {
 		queue.offered = nil
 	}
-	for len(queue.waiting) > 0 && queue.waiting[0].isCanceled {
+	for len(queue.waiting) > 0 && now >= queue.waiting[0].expiresAt {
 		queue.waiting = queue.waiting[1:]
 	}
 	return len(queue.offered)+len(queue.waiting) > 0
 }
 
 // offerBatch returns the batch for the promise of ballot.
-func (queue *callQueue) offerBatch(ballot Ballot) Batch {
-	if !queue.hasCalls() {
+func (queue *callQueue) offerBatch(now fabric.Instant, ballot Ballot) Batch {
+	if !queue.hasCalls(now) {
 		return Batch{}
 	}
 	if len(queue.offered) == 0 {
@@ -55,8 +60,10 @@ func (queue *callQueue) offerBatch(ballot Ballot) Batch {
 	}
 	batch := Batch{ID: queue.batchID, Requests: make([][]byte, len(queue.offered))}
 	for index, call := range queue.offered {
-		if !call.isCanceled {
+		if now < call.expiresAt {
 			batch.Requests[index] = call.Request
+		} else {
+			call.Cancel()
 		}
 	}
 	return batch
@@ -68,7 +75,7 @@ func (queue *callQueue) finishBatch(receipt Receipt) {
 		return
 	}
 	for index, call := range queue.offered {
-		call.Result, call.IsDone = receipt.Results[index], !call.isCanceled
+		call.Result, call.IsDone = receipt.Results[index], call.expiresAt != 0
 	}
 	queue.offered = nil
 }

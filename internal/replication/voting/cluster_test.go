@@ -204,7 +204,7 @@ func (n *testNode) Apply(records []*vrf.Record) {
 func (n *testNode) submitCall(isWriting bool) *testCall {
 	c := n.cluster
 	call := &testCall{origin: n, isWriting: isWriting, predecessors: new(big.Int).Set(&c.written), effect: -1, isPending: true}
-	call.Call, c.calls = n.member.Submit(binary.BigEndian.AppendUint32(nil, uint32(len(c.calls)))), append(c.calls, call)
+	call.Call, c.calls = n.member.Submit(binary.BigEndian.AppendUint32(nil, uint32(len(c.calls))), fabric.Never), append(c.calls, call)
 	return call
 }
 

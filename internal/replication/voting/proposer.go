@@ -24,7 +24,7 @@ const (
 
 const (
 	// maxRoundCalls bounds the planning in one step of the event loop.
-	maxRoundCalls = 2 * maxBatchCalls
+	maxRoundCalls = maxBatchCalls
 	// maxAdoptedRecords keeps a proposal from growing while its rounds fail.
 	maxAdoptedRecords = 4096
 )
@@ -67,7 +67,7 @@ func (member *Member) advanceProposer(now fabric.Instant) fabric.Instant {
 	if round := member.round; round != nil {
 		return min(round.endsAt, round.proposesAt)
 	}
-	if !member.hasCalls() && !member.mayBeUnresolved || !member.canVote() {
+	if !member.hasCalls(now) && !member.mayBeUnresolved || !member.canVote() {
 		return fabric.Never
 	}
 	startsAt := member.backoffUntil
@@ -81,12 +81,12 @@ func (member *Member) advanceProposer(now fabric.Instant) fabric.Instant {
 		return fabric.Never
 	}
 	member.mayBeUnresolved = member.mayBeUnresolved && len(member.listMissingRecords(&member.state.Accepted)) > 0
-	if !member.hasCalls() && !member.mayBeUnresolved {
+	if !member.hasCalls(now) && !member.mayBeUnresolved {
 		return fabric.Never
 	}
 	member.highest = Ballot{Number: max(member.highest.Number, member.state.Promised.Number) + 1, Proposer: member.id}
 	member.round = &round{adopted: member.state.Accepted}
-	member.findPeer(member.id).isAwaited = member.hasCalls()
+	member.findPeer(member.id).isAwaited = member.hasCalls(now)
 	member.startPhase(now, &Message{Kind: KindPrepare, Ballot: member.highest, Known: member.state.Accepted.Ballot})
 	return member.round.endsAt
 }

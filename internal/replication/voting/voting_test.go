@@ -206,6 +206,17 @@ func TestProposalOfDeadProposerIsResolved(t *testing.T) {
 	}
 }
 
+func TestPausedMemberDoesNotOfferExpiredCall(t *testing.T) {
+	t.Parallel()
+	c := newRegionalCluster(3)
+	expired := c.nodes[0].submitCall(true)
+	expired.expiresAt, c.now = c.now.Add(time.Second), c.now.Add(time.Minute)
+	later := c.nodes[0].submitCall(true)
+	if c.runWithoutFaults(time.Second, func() bool { return later.IsDone }); !later.IsDone || expired.IsDone || expired.effect >= 0 {
+		t.Errorf("the later call is done: %v, and the expired one has the effect %d, expected true and none", later.IsDone, expired.effect)
+	}
+}
+
 func TestQuorums(t *testing.T) {
 	for _, test := range []struct {
 		members, voters []fabric.RouterID
