@@ -120,6 +120,8 @@ type Route struct {
 	GatewayIP netip.Addr `json:"gateway_ip,omitzero"`
 	// Fault is why the switches prefer any other route to this RouteVM.
 	Fault RouteFault `json:"fault,omitempty"`
+	// IsUnheard means that no reflector hears a switch of Rack. Only a switch can tell whether that is dead, or only cut off.
+	IsUnheard bool `json:"unheard,omitempty"`
 }
 
 // RouteFault is why a route is not in use.
@@ -128,7 +130,7 @@ type RouteFault string
 const (
 	// RouteVMAbsent means that the VM's address is not in the rack that has declared the prefix.
 	RouteVMAbsent RouteFault = "vm_absent"
-	// RouteRackUnreachable means that no switch has a link to the VM's rack. The route is the last resort.
+	// RouteRackUnreachable means that there is no path to the VM's rack. The route is the last resort.
 	RouteRackUnreachable RouteFault = "rack_unreachable"
 )
 

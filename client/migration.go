@@ -232,8 +232,13 @@ func (migration Migration) Cancel(ctx context.Context) (api.VM, error) {
 	var detachErr error
 	if !migration.isWithinRack() {
 		// After Finish, the destination has the only port.
-		if source, err := migration.Source.FindVM(ctx, migration.VM); err != nil || source == nil {
-			return api.VM{}, cmp.Or(err, migration.newUnknownVMError())
+		source, err := migration.Source.FindVM(ctx, migration.VM)
+		if err == nil && source == nil {
+			return api.VM{}, migration.newUnknownVMError()
+		} else if err != nil {
+			if port, _ := migration.Destination.FindVM(ctx, migration.getTargetName()); port == nil || port.State.IsActive() {
+				return api.VM{}, err
+			}
 		}
 		// A silent destination must leave time for the source.
 		timeout := stepTimeout

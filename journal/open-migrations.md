@@ -24,8 +24,8 @@ Rack processes do not talk to each other. So the source has two kinds of evidenc
 |---|---|
 | has a later location epoch in another rack | waits a minute for the caller, and forgets the VM |
 | has the tombstone of one | forgets the VM at once |
-| has an earlier record | takes the VM back if the device is free, or as `failed` if that is gone |
-| has no record | the same, within 10 s of `begin` |
+| has the address here | takes the VM back if the device is free, or as `failed` if that is gone |
+| has no record, or an earlier one of another rack, which may be of a reused MAC | the same, within 10 s of `begin` |
 | does not answer | the same, and only if no attempt has found the device busy |
 
 A VM that has returned keeps the migration in its record (`returned_from`) for a minute. If it has no device and a late attach supersedes it, it leaves again.

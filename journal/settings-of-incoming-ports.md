@@ -22,13 +22,18 @@ An update after that read would be lost. So the request is also a lease of 5 s, 
 
 The source's settings replace the metadata's whole. Marking only the updated ones would have missed each update that a store of 0.4 holds.
 
-**Cost:** a round trip between the racks before the migration starts. If the source's process does not answer within 8 s, as one of 0.4 does not, the migration fails and the guest stays.
+**Cost:** a round trip between the racks before the migration starts. If the source's process is reachable and does not answer within 8 s, as one of 0.4 does not, the migration fails and the guest stays.
+
+At first any missing answer failed it. A tester (a model) showed that a rack whose switches had died could then not be evacuated. So if the switches have no path to the source's rack after those 8 s, the metadata applies, with a warning.
+That loses the updates, but the only other way to reconnect such a guest is to start it anew, which loses them too. No node but the source has them, and it cannot be reached.
+
 **Remains:** an update is lost if it is made after a partition of over 5 s between the two racks, or within a second of a restart of the source's process, during the same migration.
 
 ## Activation
 
 Only QEMU can send on the device of an incoming port, so any frame activates it: the agent puts the missing RARP before that frame. Activating every inactive port that way was rejected, because a namespace's interface sends before its guest arrives.
-A guest may send nothing when its link comes up. So each answer that no rack has the address makes the rack probe the guest. Probing from the start would fill the device's queue during a long migration.
+A guest may send nothing at all, as while it is suspended. Probing it once the source was gone came first, and was not enough: a second migration found no rack with the address, and so no settings.
+Now the end of the source's port activates the incoming one. The source says so at its detach, and the answer to each renewal of the lease repeats it.
 
 ## End
 

@@ -160,6 +160,7 @@ func (agent *Agent) applyDetachment(now fabric.Instant, detached *detachment) (e
 		_, err = agent.host.RemoveVM(name.Rack, name.GetKey())
 	}
 	if err == nil {
+		agent.host.Migrator.ReleaseSettingsReader(now, name.Rack, name.GetKey())
 		agent.forgetAttachment(name)
 		agent.setDetachment(*detached)
 		// The rack withdraws no address that its switches have refused.

@@ -18,31 +18,52 @@ import (
 // settingsTimeout bounds the wait for the source of an incoming VM, which outlasts a restart of its process.
 const settingsTimeout, settingsRetryInterval = 8 * time.Second, 200 * time.Millisecond
 
-// copySourceSettings replaces the settings of vm by those of the port that has its address, if there is one.
+// copySourceSettings replaces the settings of vm by those of the port that has its address, if there is one. A repeated
+// request gets those of its own port.
 func (agent attacher) copySourceSettings(ctx context.Context, vm *api.VM) error {
 	name, migrator := vm.GetName(), &agent.host.Migrator
 	defer agent.locks.lockVM(name)()
-	var settings *rack.PortSettings
-	var isAnswered bool
-	var retryAt fabric.Instant
-	err := agent.pollLoop(ctx, time.Now().Add(settingsTimeout), func(now fabric.Instant) (bool, error) {
-		if settings, isAnswered = migrator.CollectSettings(now, name.Rack, name.GetKey()); !isAnswered && now >= retryAt {
+	previous, err := agent.inspectVM(name)
+	if own := &previous.saved; err != nil || previous.attached != nil && previous.state != api.VMFailed {
+		vm.Policy, vm.IP, vm.MACs, vm.ReservedMACs = own.Policy, own.IP, own.MACs, own.ReservedMACs
+		return err
+	}
+	var answer rack.SettingsAnswer
+	var requestedAt fabric.Instant
+	err = agent.pollLoop(ctx, time.Now().Add(settingsTimeout), func(now fabric.Instant) (bool, error) {
+		if answer = migrator.CollectSettings(now, name.Rack, name.GetKey()); !answer.IsAnswered && now.Sub(requestedAt) >= settingsRetryInterval {
 			migrator.RequestSettings(now, name.Rack, name.GetKey())
-			retryAt = now.Add(settingsRetryInterval)
+			requestedAt = now
 		}
-		return isAnswered, nil
+		return answer.IsAnswered, nil
 	})
 	switch err = cmp.Or(err, agent.loop.Do(func(fabric.Instant) { migrator.ForgetSettings(name.Rack, name.GetKey()) })); {
 	case err != nil:
 		return err
-	case !isAnswered:
+	case answer.Settings != nil:
+		vm.Policy, vm.IP, vm.ProbeTargets = answer.Settings.Policy, answer.Settings.IP, answer.Settings.ProbeTargets
+		vm.SetMACs(answer.Settings.MACs, answer.Settings.VirtualMACs)
+	case answer.IsAnswered:
+	case requestedAt.Sub(answer.UnreachableAt) < time.Second:
+		// Only a migration or a new start reconnects that guest, and the latter has the request's settings too.
+		agent.logger.Warn("the rack of an incoming VM is unreachable, so it has the settings of its attach; repeat any update",
+			"rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "name", vm.PortName)
+	default:
 		return wrapVMError(name, api.Errorf(api.CodeNotReady, "the rack that has its address has not sent its settings within %v: "+
-			"expected a running rack process of 0.5 or later there, and a switch that admits the VNI here", settingsTimeout))
-	case settings != nil:
-		vm.Policy, vm.IP, vm.ProbeTargets = settings.Policy, settings.IP, settings.ProbeTargets
-		vm.SetMACs(settings.MACs, settings.VirtualMACs)
+			"expected a rack process of 0.5 or later there, and here a switch that has a reflector and admits the VNI", settingsTimeout))
 	}
 	return nil
+}
+
+// observeChange runs on the loop, and is the change observer of the rack. An incoming VM whose source has ended is activated, because
+// its guest sends nothing while it is suspended or its link is down, and its next migration finds the port by the address.
+func (agent *Agent) observeChange(id fabric.RackID, key fabric.Key) {
+	name := api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC}
+	if attached := agent.attachments[name]; attached != nil && attached.origin.IsIncoming && attached.heldFrames == nil && agent.host.Migrator.IsSourceGone(id, key) {
+		attached.heldFrames = []heldFrame{{agent.getNow(), packet.AppendRARP(nil, key.MAC)}}
+		go agent.activateByFrame(attached)
+	}
+	agent.markChanged(name)
 }
 
 // checkSettingsReader runs on the loop. It fails if the guest would get its former settings back in a rack other than updatedRacks.

@@ -18,7 +18,7 @@ type Options struct {
 	Host     *rack.Host
 	Settings config.RackHost
 	Loop     Loop
-	// GetNow reads the clock of Loop while that does not run.
+	// GetNow reads the clock of Loop, also while that does not run.
 	GetNow  func() fabric.Instant
 	Devices Devices
 	// Disk replaces the directory of Settings in a simulation. The agent closes it.
@@ -38,9 +38,7 @@ func Start(options Options) (*Agent, error) {
 		attachments: map[api.VMName]*attachment{}, detachments: map[api.VMName]*detachment{}, portNames: map[portNameKey]api.VMName{},
 	}
 	agent.Local = LocalMigrator{agent}
-	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
-		agent.markChanged(api.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
-	})
+	agent.host.SetChangeObserver(agent.observeChange)
 	(restorer{agent}).omitDormantRecords(records)
 	if (restorer{agent}).restoreRecords(records); (restorer{agent}).importConfiguredVMs(records) > 0 {
 		// A location epoch that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.

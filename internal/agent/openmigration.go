@@ -18,8 +18,8 @@ const (
 	offerTimeout = tap.HandoverTimeout * 3 / 4
 	// reviewInterval is the pause between two reviews of an open migration, and locationTimeout the wait for a switch in each.
 	reviewInterval, locationTimeout = 500 * time.Millisecond, 400 * time.Millisecond
-	// maxUnverifiedOfferAge bounds the offers whose VM returns without a record in the table. The destination of an older one may
-	// have deleted the VM.
+	// maxUnverifiedOfferAge bounds the offers whose VM returns although the table does not have it here. The destination of an
+	// older one may have deleted the VM.
 	maxUnverifiedOfferAge = 10 * time.Second
 	// offerRetention is how long a caller can still commit or abort a migration that has been decided without it.
 	offerRetention = time.Minute
@@ -118,7 +118,7 @@ func (owner *migrationOwner) reviewOffer(snapshot *vmSnapshot) {
 		}
 	case !hasDevice(&last.VM) && !last.IsManaged:
 		// Nothing would make this VM yield to an attach that is still on its way.
-	case record != nil && record.Sequence != 0, age < maxUnverifiedOfferAge && (record != nil || !owner.hasFailedToReturn):
+	case record != nil && record.Sequence != 0 && !record.IsElsewhere, age < maxUnverifiedOfferAge && (record != nil || !owner.hasFailedToReturn):
 		owner.returnVM(last)
 	}
 }

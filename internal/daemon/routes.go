@@ -8,7 +8,9 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/reflector"
+	"bilvane.example/evpn/internal/sys/driver"
 )
 
 // networkReader is a router for a query of its networks, which no quarantine affects.
@@ -35,18 +37,17 @@ func (process *process) handleNetworkQueries(machine router) {
 	})
 }
 
-// findRouteFault takes a route to a VM. It returns no fault if the table of machine may lack that VM.
+// findRouteFault takes a route to a VM, and sets its IsUnheard. It assumes that the VM is in its rack if the table of machine may lack it.
 func findRouteFault(machine router, route *api.Route) api.RouteFault {
 	info, isKnown := machine.GetAddress(fabric.Key{VNI: route.VNI, MAC: route.MAC})
-	_, isReflector := machine.(*reflector.Reflector)
+	forwarder, isSwitch := machine.(*edge.Switch)
+	members := slices.DeleteFunc(info.Members, func(member api.MemberInfo) bool { return member.State == fabric.LinkDown.String() })
 	switch {
-	case !isKnown && (!isReflector || machine.CheckComplete(route.VNI) != nil):
-	case info.Location() != route.Rack:
+	case info.Location() != route.Rack && (isKnown || !isSwitch && machine.CheckComplete(route.VNI) == nil):
 		return api.RouteVMAbsent
-	case !slices.ContainsFunc(info.Members, func(member api.MemberInfo) bool {
-		return member.IsReachable && member.State != fabric.LinkDown.String()
-	}):
+	case isSwitch && !forwarder.MayReachRack(driver.Now(), route.Rack), !isSwitch && isKnown && len(members) == 0:
 		return api.RouteRackUnreachable
 	}
+	route.IsUnheard = isKnown && !slices.ContainsFunc(members, func(member api.MemberInfo) bool { return member.IsReachable })
 	return ""
 }

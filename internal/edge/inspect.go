@@ -104,6 +104,11 @@ func (s *Switch) GetAddress(key fabric.Key) (info api.AddressInfo, isKnown bool)
 	return info, isKnown
 }
 
+// MayReachRack is the test by which routing selects among the VMs of a prefix.
+func (s *Switch) MayReachRack(now fabric.Instant, id fabric.RackID) bool {
+	return s.forwarder.MayReachRack(now, id)
+}
+
 // VisitSegments implements node.TableReader.
 func (s *Switch) VisitSegments(visit func(fabric.VNI, node.SegmentState)) {
 	for _, tenant := range s.tenants.List(nil) {

@@ -33,6 +33,8 @@ type migration struct {
 	enteredAt, dueAt fabric.Instant
 	// tableSequence is the result of GetTableSequence at the destination.
 	tableSequence fabric.Sequence
+	// isSourceGone is the result of IsSourceGone at the destination.
+	isSourceGone bool
 	// queue holds the frames that wait at the destination, oldest first.
 	queue []queuedFrame
 }

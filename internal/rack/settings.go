@@ -38,15 +38,24 @@ type settingsRequest struct {
 	startedAt fabric.Instant
 	checksum  uint32
 	parts     [][]byte
-	// settings is nil if isAnswered is false, or if no port has the address.
-	settings   *PortSettings
-	isAnswered bool
+	SettingsAnswer
+}
+
+// SettingsAnswer is the result of CollectSettings.
+type SettingsAnswer struct {
+	// Settings is nil unless IsAnswered is set, and some port has the address.
+	Settings   *PortSettings
+	IsAnswered bool
+	// UnreachableAt is when a switch has last had no path to the rack of the address, or zero.
+	UnreachableAt fabric.Instant
 }
 
 // settingsReader is the rack that has last requested the settings of a port.
 type settingsReader struct {
 	rack      fabric.RackID
 	expiresAt fabric.Instant
+	// requestedAt is that of its last request.
+	requestedAt fabric.Instant
 }
 
 // settingsTable holds the requests of one rack, and those for its ports.
@@ -56,23 +65,17 @@ type settingsTable struct {
 }
 
 // RequestSettings sends one request of rack id to the rack that has the address with key, which then refuses updates for settingsLease.
-// If there is none, the rack probes the guest of its own inactive port.
 func (migrator *Migrator) RequestSettings(now fabric.Instant, id fabric.RackID, key fabric.Key) {
 	if rack := migrator.host.racksByID[id]; rack != nil {
-		for index := range rack.links {
-			if link := &rack.links[index]; link.session.IsUp() {
-				migrator.host.sendPacket(link, &packet.Packet{Kind: packet.KindSettings, Rack: id, SourceRack: id, Key: key, RequestedAt: now})
-			}
-		}
+		migrator.sendSettings(rack, &packet.Packet{Key: key, RequestedAt: now})
 	}
 }
 
 // CollectSettings makes rack id keep the answers to RequestSettings from now until ForgetSettings, and returns the result so far.
-// The settings are nil if no port has the address.
-func (migrator *Migrator) CollectSettings(now fabric.Instant, id fabric.RackID, key fabric.Key) (_ *PortSettings, isAnswered bool) {
+func (migrator *Migrator) CollectSettings(now fabric.Instant, id fabric.RackID, key fabric.Key) SettingsAnswer {
 	rack := migrator.host.racksByID[id]
 	if rack == nil {
-		return nil, true
+		return SettingsAnswer{IsAnswered: true}
 	}
 	table := &rack.migrations.settings
 	if table.requests == nil {
@@ -81,7 +84,7 @@ func (migrator *Migrator) CollectSettings(now fabric.Instant, id fabric.RackID, 
 	if table.requests[key] == nil {
 		table.requests[key] = &settingsRequest{startedAt: now}
 	}
-	return table.requests[key].settings, table.requests[key].isAnswered
+	return table.requests[key].SettingsAnswer
 }
 
 // ForgetSettings ends CollectSettings.
@@ -99,15 +102,43 @@ func (migrator *Migrator) GetSettingsReader(now fabric.Instant, id fabric.RackID
 	return fabric.NoRack
 }
 
+// ReleaseSettingsReader follows the end of the port with key. It tells the rack that has read its settings, if any, without a request.
+func (migrator *Migrator) ReleaseSettingsReader(now fabric.Instant, id fabric.RackID, key fabric.Key) {
+	if migrator.GetSettingsReader(now, id, key) == fabric.NoRack {
+		return
+	}
+	rack := migrator.host.racksByID[id]
+	reader := rack.migrations.settings.readers[key]
+	delete(rack.migrations.settings.readers, key)
+	migrator.sendSettings(rack, &packet.Packet{Target: reader.rack, Key: key, RequestedAt: reader.requestedAt})
+}
+
+// sendSettings sends output on each link that is up.
+func (migrator *Migrator) sendSettings(rack *rack, output *packet.Packet) {
+	output.Kind, output.Rack, output.SourceRack = packet.KindSettings, rack.id, rack.id
+	for index := range rack.links {
+		if link := &rack.links[index]; link.session.IsUp() {
+			migrator.host.sendPacket(link, output)
+		}
+	}
+}
+
+// IsSourceGone reports whether a request of the inactive VM with key has found no port with its address. The change observer learns of that.
+func (migrator *Migrator) IsSourceGone(id fabric.RackID, key fabric.Key) bool {
+	rack := migrator.host.racksByID[id]
+	return rack != nil && rack.migrations.arrivals[key] != nil && rack.migrations.arrivals[key].isSourceGone
+}
+
 func (migrator *Migrator) handleSettings(now fabric.Instant, rack *rack, source *link, input *packet.Packet) {
-	switch request := rack.migrations.settings.requests[input.Key]; {
+	switch request, arrival := rack.migrations.settings.requests[input.Key], rack.migrations.arrivals[input.Key]; {
 	case input.Target == fabric.NoRack:
 		migrator.answerSettingsRequest(now, rack, source, input)
-	case request != nil && !request.isAnswered && input.RequestedAt >= request.startedAt && input.RequestedAt <= now:
-		request.addPart(input.Body)
-	case len(input.Body) == 0 && rack.isPrepared(input.Key) && rack.findOwnVM(input.Key).hasPort:
-		// The guest has left its source. It has sent no RARP if its link was down.
-		migrator.host.prober.probeOwner(now, rack.ports.byKey[input.Key], rack.findOwnVM(input.Key))
+	case input.RequestedAt > now:
+	case request != nil && !request.IsAnswered && input.RequestedAt >= request.startedAt:
+		request.addPart(now, input.Body)
+	case len(input.Body) == 0 && arrival != nil && input.RequestedAt >= arrival.enteredAt.Add(-settingsLease):
+		arrival.isSourceGone = true
+		migrator.host.observeChange(rack.id, input.Key)
 	}
 }
 
@@ -126,7 +157,7 @@ func (migrator *Migrator) answerSettingsRequest(now fabric.Instant, rack *rack, 
 	if _, isKnown := table.readers[key]; !isKnown {
 		maps.DeleteFunc(table.readers, func(_ fabric.Key, reader settingsReader) bool { return reader.expiresAt <= now })
 	}
-	table.readers[key] = settingsReader{request.SourceRack, now.Add(settingsLease)}
+	table.readers[key] = settingsReader{request.SourceRack, now.Add(settingsLease), request.RequestedAt}
 	status := migrator.host.describeVM(rack, entry)
 	// Each field has an encoding.
 	text, _ := json.Marshal(PortSettings{Policy: port.policy, IP: status.IP, MACs: status.MACs, VirtualMACs: status.VirtualMACs, ProbeTargets: status.ProbeTargets})
@@ -138,9 +169,13 @@ func (migrator *Migrator) answerSettingsRequest(now fabric.Instant, rack *rack, 
 }
 
 // addPart discards the earlier parts if the settings have changed since.
-func (request *settingsRequest) addPart(body []byte) {
-	if len(body) <= partHeaderSize || body[4] >= body[5] {
-		request.isAnswered = len(body) == 0
+func (request *settingsRequest) addPart(now fabric.Instant, body []byte) {
+	switch {
+	case len(body) == 1 && body[0] == packet.SettingsUnreachable:
+		request.UnreachableAt = now
+		return
+	case len(body) <= partHeaderSize || body[4] >= body[5]:
+		request.IsAnswered = len(body) <= 1
 		return
 	}
 	if checksum := binary.BigEndian.Uint32(body); checksum != request.checksum || int(body[5]) != len(request.parts) {
@@ -151,6 +186,6 @@ func (request *settingsRequest) addPart(body []byte) {
 	}
 	var settings PortSettings
 	if text := bytes.Join(request.parts, nil); crc32.ChecksumIEEE(text) == request.checksum && json.Unmarshal(text, &settings) == nil {
-		request.settings, request.isAnswered = &settings, true
+		request.Settings, request.IsAnswered = &settings, true
 	}
 }

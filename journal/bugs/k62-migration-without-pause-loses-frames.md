@@ -11,3 +11,14 @@ the stopped hypervisor has read F from the device and kept it, as QEMU does with
 Only the hypervisor can order the stop, which is what `vm pause` tells the rack.
 
 The expected failure `test/bugs/lifecycle/migration_without_pause_loses_frames.py` shows it.
+
+## The regression of 0.4
+
+15 moves of `TestMigrationBesideFRR` lost 0 to 2 probes in 0.3, and over 20 in 0.4. The cause is the save that precedes an activation. Three alternating runs on 4 cores:
+
+| build | blackout p50, ms | probes lost |
+|---|---|---|
+| as it is | 4.4, 4.4, 4.4 | 17, 16, 19 |
+| `activationSaveTimeout` at 0 | 2.9, 3.1, 3.2 | 0, 0, 0 |
+
+The wait stays. Without it, a crash of the destination just after its announcement leaves an inactive port whose guest sends no further RARP, and an activation would not be durable before it takes effect.

@@ -1,14 +1,8 @@
-# libvirt cannot migrate a guest out of a rack whose switches have failed
+# libvirt cannot evacuate a rack without links
 
 Found by a tester (a model).
 
-- **Promise:** A14.
-- **Trigger:** Both switches of the source's rack are killed. Both rack processes run. `virsh migrate --live` follows 5 s later.
-- **Got:** The destination's hook fails the migration, so the guest stays disconnected. The documents have this limit only for a stopped rack process.
-- **Runs:** each run fails. `--control` passes.
-- **Cause:** `attacher.copySourceSettings` needs the source's answer through the fabric, and the hook has no way to do without it.
-- **0.4:** passes with its own hook, so this is a regression.
-
-Not fixed.
-
-The test is `test/bugs/clients/libvirt_cannot_evacuate_rack_without_links.py`.
+- **Symptom:** The migration failed after 8 s, and the guest stayed disconnected.
+- **Cause:** A regression of the transfer of settings, which needs the source's answer.
+- **Fix:** If the switches have no path to that rack after 8 s, the metadata applies: [settings-of-incoming-ports.md](../settings-of-incoming-ports.md).
+- **Tests:** `test/bugs/clients/libvirt_cannot_evacuate_rack_without_links.py`.

@@ -1,14 +1,8 @@
-# A repeated attach with `incoming` is refused once the source is detached
+# A repeated attach with `incoming` is refused
 
 Found by a tester (a model).
 
-- **Promise:** H4.
-- **Trigger:** An attach with `incoming` is repeated after the source has withdrawn the address, and before the guest's first frame.
-- **Got:** It fails with "the rack already hosts the VM, with other settings".
-- **Runs:** each run fails. `--control` passes.
-- **Cause:** `attacher.attachVM` reads the settings again, gets none, and compares those of the request with the port's.
-- **0.4:** has no `incoming`.
-
-Not fixed.
-
-The test is `test/bugs/clients/repeated_incoming_attach_fails.py`.
+- **Symptom:** Once the source was detached, it failed as having other settings.
+- **Cause:** It read the settings again, and got none.
+- **Fix:** A repetition takes those of its own port. The script waited for the withdrawal of the address, which now moves to the destination at once, so it waits until that has left the source.
+- **Tests:** `test/bugs/clients/repeated_incoming_attach_fails.py`.

@@ -1,14 +1,8 @@
-# A second libvirt migration of a suspended guest drops its settings
+# A second migration of a suspended guest drops its settings
 
 Found by a tester (a model).
 
-- **Promise:** P4, P6.
-- **Trigger:** `vm update --egress-rate --ips`, `virsh suspend`, and two `virsh migrate --live`.
-- **Got:** The last port has the metadata's settings: the rate limit is gone, and a revoked IP is permitted again. No call fails.
-- **Runs:** each run fails. `--control` passes.
-- **Cause:** The guest sends no frame, so its port stays inactive and the first source withdraws the address. `ReceiveLinkSettings` finds a source only by the address, and `answerSettingsRequest` omits an inactive port. By the code, a guest whose link is down is affected too.
-- **0.4:** loses them in the first migration.
-
-Not fixed.
-
-The test is `test/bugs/clients/second_libvirt_migration_drops_update.py`.
+- **Symptom:** The last port had the metadata's settings.
+- **Cause:** The guest sent no frame, so its port stayed inactive, and no rack had the address by which the next destination finds it.
+- **Fix:** The end of the source's port activates the incoming one: [settings-of-incoming-ports.md](../settings-of-incoming-ports.md).
+- **Tests:** `test/bugs/clients/second_libvirt_migration_drops_update.py`.

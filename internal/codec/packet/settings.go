@@ -11,6 +11,14 @@ import (
 // means that no port has Key.
 const KindSettings Kind = 0x22
 
+// The answers of a switch whose Body is one byte.
+const (
+	// SettingsThirdParty means that the address is behind a third-party switch.
+	SettingsThirdParty byte = iota
+	// SettingsUnreachable means that the switch has no path to the rack of the address.
+	SettingsUnreachable
+)
+
 const (
 	// settingsHeaderSize has sender(4) rack(4) source rack(4) target(4) requested(8) and the key.
 	settingsHeaderSize = prefixSize + 24 + migrationKeySize

@@ -18,11 +18,11 @@ func (f *Forwarder) ReceiveLinkSettings(now fabric.Instant, l *links.Link, p *pa
 			return
 		}
 		record, _ := tenant.Get(p.Key.MAC)
-		if p.Rack = f.getDestinationRack(&record); p.Rack == fabric.NoRack || f.paths.GetOrCreateRack(p.Rack).IsThirdParty() {
-			if !f.IsOnline {
-				return
-			}
-			p.Rack, p.Target, p.Body = l.Rack, l.Rack, nil
+		p.Rack = f.getDestinationRack(&record)
+		if body, isAnswered := f.answerSettingsRequest(now, p.Rack); isAnswered && !f.IsOnline {
+			return
+		} else if isAnswered {
+			p.Rack, p.Target, p.Body = l.Rack, l.Rack, body
 		}
 	}
 	if f.links.Find(p.Rack).IsGood() {
@@ -36,6 +36,23 @@ func (f *Forwarder) ReceiveLinkSettings(now fabric.Instant, l *links.Link, p *pa
 			f.DeliverSettings(p)
 		}
 	}
+}
+
+// answerSettingsRequest returns the switch's own answer for an address in the rack id, which may be fabric.NoRack.
+func (f *Forwarder) answerSettingsRequest(now fabric.Instant, id fabric.RackID) (body []byte, isAnswered bool) {
+	switch {
+	case id == fabric.NoRack:
+		return nil, true
+	case f.paths.GetOrCreateRack(id).IsThirdParty():
+		return []byte{packet.SettingsThirdParty}, true
+	}
+	return []byte{packet.SettingsUnreachable}, !f.MayReachRack(now, id)
+}
+
+// MayReachRack reports whether a unicast from a local rack may arrive in the rack id. It tests the paths of one that is not heard.
+func (f *Forwarder) MayReachRack(now fabric.Instant, id fabric.RackID) bool {
+	p := packet.Packet{Kind: packet.KindUnicast, Rack: id, Ingress: f.Config.RouterID, Frame: make([]byte, packet.EthernetHeaderSize)}
+	return f.links.Find(id).IsGood() || f.paths.MayReachRack(now, f.paths.GetOrCreateRack(id), &p)
 }
 
 // DeliverSettings sends a packet.KindSettings on the link to p.Rack, if that may use its tenant segment.

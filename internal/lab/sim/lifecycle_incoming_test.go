@@ -23,7 +23,8 @@ func TestIncomingPortTakesSettingsAndSilentGuestAndEndsWithDevice(t *testing.T) 
 		for index := range api.MaxPrefixes {
 			m.vm.Prefixes = append(m.vm.Prefixes, netip.PrefixFrom(netip.AddrFrom4([4]byte{172, 16, byte(index >> 8), byte(index)}), 32))
 		}
-		source, destination := m.createDevice("source"), m.createDevice("destination")
+		source := m.createDevice("source")
+		m.createDevice("destination")
 		m.guestDevice = source
 		_, err := callRack(m, rackA, (*agent.Agent).AttachVM, m.vm)
 		m.requireNoError(err)
@@ -43,8 +44,8 @@ func TestIncomingPortTakesSettingsAndSilentGuestAndEndsWithDevice(t *testing.T) 
 			t.Errorf("an update of the source alone returned %v, expected %s", err, api.CodeWrongState)
 		}
 
-		// The guest sends no RARP, and only answers probes.
-		m.guestDevice, m.nextGuestFrameAt = destination, fabric.Never
+		// The guest sends no RARP, nor any other frame.
+		m.guestDevice = nil
 		m.wakeRackHost(rackA)
 		source.Delete()
 		m.runGuest(convergenceDeadline)

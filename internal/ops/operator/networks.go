@@ -55,11 +55,36 @@ func (f *Fabric) addMembership(ctx context.Context, source *Node, location *Loca
 	return err
 }
 
-// findPrefixOwners returns the VMs to which ip is routed by their prefixes, in any network or in that of vni.
-func (f *Fabric) findPrefixOwners(ctx context.Context, source *Node, vni fabric.VNI, ip fabric.IP) (owners []fabric.Address, _ error) {
-	filter := api.RouteFilter{NetworkFilter: api.NetworkFilter{VNI: vni, Limit: maxMatches + 1}, Type: api.RouteVM, IP: ip.Addr()}
-	routes, err := askAboutNetworks(ctx, f, source, client.Bind(api.ListRoutes, filter))
-	for _, route := range routes {
+// maxRoutingWitnesses is the number of switches that are asked whether they reach a rack that no reflector hears.
+const maxRoutingWitnesses = 4
+
+// listUsedRoutes returns the routes of source for filter, which has an IP. If one is in doubt, it returns those of a switch.
+func (f *Fabric) listUsedRoutes(ctx context.Context, source *Node, filter api.RouteFilter) ([]api.Route, error) {
+	query := client.Bind(api.ListRoutes, filter)
+	routes, err := askAboutNetworks(ctx, f, source, query)
+	if !slices.ContainsFunc(routes, func(route api.Route) bool { return route.IsUnheard }) {
+		return routes, err
+	}
+	switches := f.ListNodes(api.RoleSwitch)
+	answers, _ := AskNodes(ctx, f, switches[:min(len(switches), maxRoutingWitnesses)], query)
+	index := slices.IndexFunc(answers, func(answer Answer[[]api.Route]) bool { return answer.Error == "" })
+	if index < 0 {
+		return routes, nil
+	}
+	// The first query has started the switch's search for a path.
+	if err := sleepFor(ctx, maxHeldTime); err != nil {
+		return nil, err
+	}
+	return AskNode(ctx, f, switches[index], query)
+}
+
+// findPrefixOwners returns the VMs to which ip is routed by prefixes of at least minBits, in any network or in that of vni.
+func (f *Fabric) findPrefixOwners(ctx context.Context, source *Node, vni fabric.VNI, ip fabric.IP, minBits int) (owners []fabric.Address, _ error) {
+	if !ip.Addr().IsGlobalUnicast() {
+		return nil, nil
+	}
+	routes, err := f.listUsedRoutes(ctx, source, api.RouteFilter{NetworkFilter: api.NetworkFilter{VNI: vni, Limit: maxMatches + 1}, Type: api.RouteVM, IP: ip.Addr()})
+	for _, route := range slices.DeleteFunc(routes, func(route api.Route) bool { return route.Prefix.Bits() < minBits }) {
 		if info, err := AskNode(ctx, f, source, client.Bind(api.GetAddress, fabric.Key{VNI: route.VNI, MAC: route.MAC})); err != nil {
 			return nil, err
 		} else if info != nil && info.Location() == route.Rack {
@@ -69,14 +94,14 @@ func (f *Fabric) findPrefixOwners(ctx context.Context, source *Node, vni fabric.
 	return owners, err
 }
 
-// followRoutes takes the records that have the IP of filter, and adds the VMs to which their networks route that. It omits a record
-// outside its subnet then, because only a guest's ARP has put the IP there. Without a record it searches every network.
+// followRoutes takes the records that have the IP of filter, and adds the VMs to which their networks route that by another than
+// the default route. Without a record it searches every network, by any route.
 func (f *Fabric) followRoutes(
 	ctx context.Context, source *Node, filter api.AddressFilter, records []fabric.Address,
 ) (followed []fabric.Address, isPrefixOwner map[fabric.Key]bool, err error) {
 	isPrefixOwner = map[fabric.Key]bool{}
-	addOwners := func(vni fabric.VNI) (hasOwner bool, _ error) {
-		owners, err := f.findPrefixOwners(ctx, source, vni, filter.IP)
+	addOwners := func(vni fabric.VNI, minBits int) (hasOwner bool, _ error) {
+		owners, err := f.findPrefixOwners(ctx, source, vni, filter.IP, minBits)
 		for _, owner := range owners {
 			if !isPrefixOwner[owner.Key] {
 				followed, isPrefixOwner[owner.Key] = append(followed, owner), true
@@ -85,30 +110,39 @@ func (f *Fabric) followRoutes(
 		return len(owners) > 0, err
 	}
 	if len(records) == 0 {
-		_, err = addOwners(filter.VNI)
+		_, err = addOwners(filter.VNI, 0)
 		return followed, isPrefixOwner, err
 	}
 	for _, record := range records[:min(len(records), maxMatches)] {
 		membership, err := f.findMembership(ctx, source, record.VNI)
-		hasOwner := false
+		isReplaced := false
 		if membership != nil {
-			hasOwner, err = addOwners(record.VNI)
+			isReplaced, err = addOwners(record.VNI, 1)
+		}
+		if isReplaced = isReplaced && !membership.containsIP(filter.IP); isReplaced && err == nil {
+			isReplaced, err = f.isOnlyLearned(ctx, source, &record, filter.IP)
 		}
 		if err != nil {
 			return nil, nil, err
 		}
-		if !isPrefixOwner[record.Key] && (!hasOwner || membership.containsIP(filter.IP)) {
+		if !isPrefixOwner[record.Key] && !isReplaced {
 			followed = append(followed, record)
 		}
 	}
 	return append(followed, records[min(len(records), maxMatches):]...), isPrefixOwner, nil
 }
 
+// isOnlyLearned reports whether record has ip by an undeclared binding. Linux makes one for a routed IP, by its ARP for the gateway.
+func (f *Fabric) isOnlyLearned(ctx context.Context, source *Node, record *fabric.Address, ip fabric.IP) (bool, error) {
+	bindings, err := AskNode(ctx, f, source, client.Bind(api.ListBindings, api.AddressFilter{VNI: record.VNI, IP: ip, Limit: 1}))
+	return record.IP.ToIP() != ip && len(bindings) > 0 && bindings[0].Rank != fabric.RankDeclared, err
+}
+
 // Routing is the part of a Trace whose source sends to its gateway.
 type Routing struct {
 	Network       string    `json:"network"`
 	DestinationIP fabric.IP `json:"destination_ip"`
-	// Routes holds the routes in use, as a reflector has them. Of those to VMs it has only that of the flow, once the switches have selected it.
+	// Routes holds the routes in use. Of those to VMs it has only that of the flow, once the switches have selected it.
 	Routes []api.Route `json:"routes"`
 }
 
@@ -122,7 +156,7 @@ func (f *Fabric) findRouting(ctx context.Context, source *Node, flow *Flow, orig
 	if membership == nil || membership.containsIP(receiver.IP) {
 		return nil, err
 	}
-	routes, err := AskNode(ctx, f, source, client.Bind(api.ListRoutes, api.RouteFilter{NetworkFilter: api.NetworkFilter{VNI: origin.VNI}, IP: receiver.IP.Addr()}))
+	routes, err := f.listUsedRoutes(ctx, source, api.RouteFilter{NetworkFilter: api.NetworkFilter{VNI: origin.VNI}, IP: receiver.IP.Addr()})
 	return &Routing{Network: membership.Network, DestinationIP: receiver.IP, Routes: routes}, err
 }
 

@@ -22,7 +22,7 @@ def check_product(fabric, is_control):
     destination.attach_to(2, managed=True, inactive=True, incoming=True)
     if not is_control:
         source.detach_from_rack()
-        require_condition(lambda: fabric.get_rack(source.mac, "switch-2") is None, "the address is withdrawn")
+        require_condition(lambda: fabric.get_rack(source.mac, "switch-2") != 1, "the address has left rack 1")
     refusal = None
     try:
         destination.attach_to(2, managed=True, inactive=True, incoming=True)
