@@ -39,3 +39,8 @@ A declaration and an address travel separately, so a migration had two gaps: the
 The weight of a flow used the hash of the bridged path, which has the ingress's MAC. It now has the IPs and ports only. An ICMP error takes that of the packet it quotes, reversed.
 Only a first fragment has ports, so a switch remembers the hash of 256 fragmented datagrams. A datagram whose first fragment arrives late can still reach another VM, whole.
 The weights are compared before a VM is resolved, so a prefix of n VMs costs about ln n lookups instead of n.
+
+## A cut-off ingress
+
+In 0.4 a switch without reflectors never searched, because the result came as a record. An answer now comes through a tunnel, and a bridged sender would flood, so it searches too.
+Otherwise a flow to an IP without a binding would end 1.2 s into an outage of the reflectors. That was found by reading; `irb.TestCutOffSwitchFindsUnboundIPOfKnownMAC` has it.

@@ -186,3 +186,16 @@ func TestLargeNetworkIsBuiltInStepsWhileItsFrameWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestCutOffSwitchFindsUnboundIPOfKnownMAC(t *testing.T) {
+	const ip = "10.0.1.200"
+	f := newFixture(t, 7)
+	f.writeHost(getSubnetVNI(red, 1), hostMAC, remoteRack)
+	f.IsOnline = false
+	f.routePacket(red, ip)
+	if f.runFor(10 * time.Millisecond); f.Counters.HostSearches != 1 || f.CountHeld() != 1 {
+		t.Fatalf("HostSearches is %d and CountHeld %d, expected 1 and 1", f.Counters.HostSearches, f.CountHeld())
+	}
+	f.answerSearch(ip, hostMAC)
+	f.requireHost(ip, hostMAC)
+}

@@ -95,13 +95,14 @@ func isLookupAnswered(hop *nextHop) bool {
 	return hop.tenant.IsResolved(hop.mac)
 }
 
-// holdFrame queues q until hop is resolved. A cut-off switch would get no record, so it holds nothing.
+// holdFrame queues q until hop is resolved. A cut-off switch would get no record, so it holds a frame only for the answer to a probe.
 func (r *Router) holdFrame(now fabric.Instant, q *request, hop *nextHop) {
 	if r.IsTracing && r.IsOnline && hop.tenant.IsPartial() && !isLookupAnswered(hop) {
 		r.Forwarder.NoteTraceHeld()
 		return
 	}
-	if r.IsTracing || !r.IsOnline && r.IsLearning || now.Sub(q.arrivedAt) >= searchTimeout {
+	needsRecord := hop.ip == fabric.IP{} || !hop.tenant.IsIPResolved(hop.ip)
+	if r.IsTracing || needsRecord && !r.IsOnline && r.IsLearning || now.Sub(q.arrivedAt) >= searchTimeout {
 		r.dropFrame(now, q.frame, node.DropUnknownAddress)
 		return
 	}
@@ -165,7 +166,7 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 	}
 	// A probe names an IP of the network, so the search ends when its tenant segment leaves that.
 	if !isExpired && !isFound && (hasIP || !hasChanged) && r.findNetwork(origin{vni: current.key.VNI}) == current.network {
-		if hasIP && isResolved && now >= current.probeAt && r.IsOnline {
+		if hasIP && isResolved && now >= current.probeAt && (r.IsOnline || r.IsLearning) {
 			r.sendProbe(now, tenant, current)
 		}
 		return
