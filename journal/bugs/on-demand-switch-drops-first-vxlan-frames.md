@@ -11,6 +11,6 @@ Found by a tester (a model).
 
 **Cause:** `forwardFromThirdParty` (internal/edge/forwarding/vxlan.go) starts `LookUpFloodedRacks` and ignores its result. The VTEP's type 3 record is still unresolved, so the frame is denied instead of held.
 
-**Not fixed.**
+**Fix:** the frame waits in the hold queue while that lookup, or the join, is pending, and is then checked again. A broadcast that has waited needs a flood lease from before its arrival, because an earlier holder may have delivered its own copy.
 
-**Test:** `test/bugs/gateway/on_demand_switch_drops_first_vxlan_frames.py`.
+**Tests:** `test/bugs/gateway/on_demand_switch_drops_first_vxlan_frames.py`, `TestVXLANWaitsForLookupOfItsSender`.

@@ -11,6 +11,9 @@ Found by a tester (a model).
 
 **Cause:** a managed attach sends no gratuitous ARP. `announceOwner` (internal/edge/learning/resolve.go) replaces that only on the switch's own links, and no switch sends it to a VTEP. The type 2 route changes no host's cache.
 
-**Not fixed.**
+**Fix:** the switches of the new owner's rack send its announcement to the VTEPs too. They also do so for each managed VM whose claim is under 5 s old, because a switch that has joined since the deletion knows no former owner.
+In our racks the first frame to the withdrawn MAC corrects its sender, but a VTEP sends no such frame.
 
-**Test:** `test/bugs/gateway/third_party_host_misses_reused_ip.py`.
+**Cost:** with `vxlan: true`, each attach or move of a managed VM with an IP sends one frame from each switch of its rack to each VTEP of the tenant segment.
+
+**Tests:** `test/bugs/gateway/third_party_host_misses_reused_ip.py`, `TestNewManagedVMIsAnnouncedOnlyToThirdParties`, `TestOnlySwitchOfNewOwnerAnnouncesItToThirdParties`.

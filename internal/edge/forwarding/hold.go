@@ -50,6 +50,8 @@ type holdKey struct {
 type heldPacket struct {
 	packet packet.Packet
 	heldAt fabric.Instant
+	// vtep, unless it is nil, has sent the packet, which waits for its type 3 route.
+	vtep *paths.Remote
 }
 
 // holdPacket queues a copy of the unicast p for rack, and reports whether it did. It refuses if the rack has been
@@ -75,6 +77,15 @@ func (holder *holdQueue) holdBroadcast(now fabric.Instant, p *packet.Packet, rac
 // has just arrived sends before that.
 func (holder *holdQueue) holdForJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
 	return !holder.lookUpDestination(now, tenant, p) && (holder.forwarder.IsOnline || !holder.forwarder.IsLearning) && holder.enqueueHeld(now, p, fabric.NoRack, arrivedAt)
+}
+
+// holdFromThirdParty queues a copy of p while the type 3 route of its sender vtep may be on its way, and reports whether it did.
+func (holder *holdQueue) holdFromThirdParty(now fabric.Instant, vtep *paths.Remote, p *packet.Packet, arrivedAt fabric.Instant) bool {
+	if !holder.forwarder.IsOnline || !holder.enqueueHeld(now, p, fabric.NoRack, arrivedAt) {
+		return false
+	}
+	holder.packets[len(holder.packets)-1].vtep = vtep
+	return true
 }
 
 // lookUpDestination reports whether the table of tenant has every record that p needs, and otherwise asks for those that it lacks.
@@ -168,6 +179,8 @@ func (f *Forwarder) ReleaseHeld(now fabric.Instant) {
 		switch p, heldAt := &released.packets[index].packet, released.packets[index].heldAt; {
 		case released.hasOutlivedOrigin(index):
 			f.dropUnicast(now, p, node.DropUnknownAddress)
+		case released.packets[index].vtep != nil:
+			f.forwardFromThirdParty(now, released.packets[index].vtep, p, heldAt)
 		case p.Rack == fabric.NoRack && p.Kind == packet.KindBroadcast:
 			f.floodAfterJoin(now, f.tenants.Join(now, p.VNI), p, heldAt)
 		case p.Rack == fabric.NoRack:

@@ -38,6 +38,15 @@ func (f *Forwarder) floodToThirdParty(tenant *tenants.Segment, rack *paths.Rack,
 	}
 }
 
+// FloodToThirdParties sends frame to each VTEP of tenant, whose type 3 routes the caller has looked up.
+func (f *Forwarder) FloodToThirdParties(tenant *tenants.Segment, frame []byte) {
+	for _, rack := range f.tenants.ListHostingRacks(tenant) {
+		if rack.IsThirdParty() {
+			f.floodToThirdParty(tenant, rack, &packet.Packet{VNI: tenant.VNI(), Frame: frame})
+		}
+	}
+}
+
 // ReceiveVXLAN handles a datagram from a third-party switch.
 func (f *Forwarder) ReceiveVXLAN(now fabric.Instant, from fabric.Endpoint, payload []byte) {
 	vtep := f.paths.FindRemote(fabric.RouterID(from.IP))
@@ -57,18 +66,19 @@ func (f *Forwarder) ReceiveVXLAN(now fabric.Instant, from fabric.Endpoint, paylo
 		f.rejectVXLANFrame(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
 	default:
 		f.Counters.VXLANReceived++
-		f.forwardFromThirdParty(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
+		f.forwardFromThirdParty(now, vtep, &packet.Packet{VNI: vni, Frame: frame}, now)
 	}
 }
 
 // forwardFromThirdParty delivers p into this switch's own racks. The sender may have given every switch
 // a copy, also of a unicast frame, so another rack's copy is not passed on.
-func (f *Forwarder) forwardFromThirdParty(now fabric.Instant, vtep *paths.Remote, p *packet.Packet) {
+func (f *Forwarder) forwardFromThirdParty(now fabric.Instant, vtep *paths.Remote, p *packet.Packet, arrivedAt fabric.Instant) {
 	tenant := f.tenants.Find(p.VNI)
-	if tenant != nil {
-		f.tenants.LookUpFloodedRacks(tenant)
-	}
+	isResolved := tenant == nil || f.tenants.LookUpFloodedRacks(tenant)
 	source := tenant.FindFloodedRack(vtep)
+	if source == nil && !isResolved && f.held.holdFromThirdParty(now, vtep, p, arrivedAt) {
+		return
+	}
 	if source != nil {
 		f.onThirdPartyFrame(now, tenant, p.Frame)
 	}
@@ -78,24 +88,25 @@ func (f *Forwarder) forwardFromThirdParty(now fabric.Instant, vtep *paths.Remote
 	case source == nil:
 		f.Drops[node.DropSegmentDenied]++
 	case destination.IsMulticast():
-		f.floodFromThirdParty(now, tenant, p)
+		f.floodFromThirdParty(now, tenant, p, arrivedAt)
 	default:
 		if record, _ := tenant.Get(destination); !f.links.GetRacks().Contains(record.Location()) {
 			f.dropUnicast(now, p, node.DropUnknownAddress)
 			return
 		}
 		p.Ingress, p.SourceRack = vtep.ID, source.ID
-		f.RouteUnicast(now, tenant, p, now)
+		f.RouteUnicast(now, tenant, p, arrivedAt)
 	}
 }
 
-// floodFromThirdParty has no ingress to name the racks, so each rack's flood lease decides.
-func (f *Forwarder) floodFromThirdParty(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
+// floodFromThirdParty has no ingress to name the racks, so each rack's flood lease decides. An earlier holder may have
+// delivered its copy of a frame that has waited.
+func (f *Forwarder) floodFromThirdParty(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) {
 	if !f.IsTracing && !f.tenants.AdmitThirdPartyBroadcast(now, tenant, p.Frame) {
 		return
 	}
 	for _, rack := range f.tenants.ListHostingRacks(tenant) {
-		if l := rack.GetWorkingLink(); l != nil && l.HasFloodLease(now) {
+		if l := rack.GetWorkingLink(); l != nil && l.HasFloodLease(now) && l.HasFloodLease(arrivedAt) {
 			f.nameRack(now, p, rack, f.paths.GetSelf(), false)
 		}
 	}
@@ -108,5 +119,5 @@ func (f *Forwarder) TraceFromThirdParty(now fabric.Instant, rack *paths.Rack, p 
 		return
 	}
 	vtep, _ := rack.SelectVTEP()
-	f.forwardFromThirdParty(now, vtep, p)
+	f.forwardFromThirdParty(now, vtep, p, now)
 }

@@ -79,8 +79,11 @@ type ownerChange struct {
 	// isForced means that guests may have another MAC or Router flag, whatever former is.
 	isForced bool
 	// isBulk means that the rest of a repair may have a later claim.
-	isBulk    bool
-	expiresAt fabric.Instant
+	isBulk bool
+	// isAttached means that a managed VM of this switch's racks has just claimed the IP. Hosts behind third-party switches may have
+	// a former owner that this switch has not seen, and correctSender does not get their frames.
+	isAttached bool
+	expiresAt  fabric.Instant
 }
 
 // ownerChanges has its keys in queue too, in the order of their next comparison.
@@ -99,12 +102,12 @@ func (neighborCache *NeighborCache) noteClaim(now fabric.Instant, tenant *tenant
 		added.former = released
 	}
 	if current, isQueued := changes.byKey[key]; isQueued {
-		current.isForced, current.isBulk = current.isForced || added.isForced, current.isBulk || added.isBulk
+		current.isForced, current.isBulk, current.isAttached = current.isForced || added.isForced, current.isBulk || added.isBulk, current.isAttached || added.isAttached
 		changes.byKey[key] = current
 		return
 	}
 	// The first record of a lookup is noted too, so that the others find no former owner.
-	isNeeded := added.isForced || cmp.Or(added.former.mac, mac) != mac || tenant.IsPartial()
+	isNeeded := added.isForced || added.isAttached || cmp.Or(added.former.mac, mac) != mac || tenant.IsPartial()
 	if !isNeeded || len(changes.queue)+changes.tenantCounts[key.VNI] >= maxOwnerChanges {
 		return
 	}
@@ -138,6 +141,14 @@ func (neighborCache *NeighborCache) NoteRouteIP(now fabric.Instant, tenant *tena
 	return before.HasRival(record.MAC)
 }
 
+// noteManagedRoute follows the acceptance of record, the route of a managed VM, which sends no gratuitous ARP.
+func (neighborCache *NeighborCache) noteManagedRoute(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) {
+	if neighborCache.Config.HasVXLAN && record.IP != 0 && neighborCache.GetAge(now, fabric.Sequence(record.GetClaimTime())) < ClaimLifetime {
+		owner := tenant.FindIPOwner(record.IP.ToIP())
+		neighborCache.noteClaim(now, tenant, fabric.BindingKey{VNI: record.VNI, IP: record.IP.ToIP()}, record.MAC, &owner, ownerChange{isAttached: true})
+	}
+}
+
 // announceOwnerChanges returns the next deadline.
 func (neighborCache *NeighborCache) announceOwnerChanges(now fabric.Instant) fabric.Instant {
 	changes := &neighborCache.changes
@@ -160,17 +171,26 @@ func (neighborCache *NeighborCache) announceOwnerChanges(now fabric.Instant) fab
 
 // announceChange reports false while records of the IP of key may be on their way.
 func (neighborCache *NeighborCache) announceChange(now fabric.Instant, tenant *tenants.Segment, key fabric.BindingKey, change ownerChange) (isFinished bool) {
-	if change.former.mac == 0 {
+	if change.former.mac == 0 && !change.isAttached {
 		return !tenant.IsIPLookupPending(key.IP) || now >= change.expiresAt
 	}
 	owner := tenant.FindIPOwner(key.IP)
 	_, hasAddress := tenant.Get(owner.Binding.MAC)
 	isIncomplete := owner.Binding.MAC != 0 && !hasAddress && !owner.IsLatestClaim() ||
 		change.isBulk && neighborCache.tenants.IsRepairing(tenant) || !neighborCache.tenants.LookUpIP(now, tenant, key.IP)
-	if isIncomplete && now < change.expiresAt {
+	// The switches of the owner's rack speak for it to third parties.
+	reachesVTEPs := neighborCache.Config.HasVXLAN && neighborCache.links.Find(owner.Location) != nil
+	if (isIncomplete || reachesVTEPs && !neighborCache.tenants.LookUpFloodedRacks(tenant)) && now < change.expiresAt {
 		return false
 	}
-	if !isSuccessor(&owner, change.former) && (!change.isForced || !owner.IsUndisputed) || !neighborCache.HasTable || !neighborCache.buildAnnouncement(key, &owner) {
+	hasChanged := change.former.mac != 0 && (isSuccessor(&owner, change.former) || change.isForced && owner.IsUndisputed)
+	if !hasChanged && (!change.isAttached || !isSuccessor(&owner, ipTenure{})) || !neighborCache.HasTable || !neighborCache.buildAnnouncement(key, &owner) {
+		return true
+	}
+	if reachesVTEPs {
+		neighborCache.forwarder.FloodToThirdParties(tenant, neighborCache.frame)
+	}
+	if !hasChanged {
 		return true
 	}
 	for _, rack := range neighborCache.tenants.ListHostingRacks(tenant) {
