@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
@@ -95,4 +96,38 @@ func TestPrefixFollowsItsGatewayIP(t *testing.T) {
 
 	f.sendExternalRoute(3, vrf.ExternalRoute{VTEP: vtepID})
 	f.requireBorderRouters(t, vtepID)
+}
+
+func TestHostRouteEndsWithItsLinkToEthernetSegment(t *testing.T) {
+	f := newBorderFixture(t)
+	setLink := func(id fabric.RouterID, sequence fabric.Sequence, state fabric.LinkState) {
+		f.send(&wire.Attachments{Records: []fabric.Attachment{{Rack: segmentRack, Switch: id, Sequence: sequence, Endpoint: fabric.NewThirdPartyEndpoint(id), State: state}}})
+	}
+	f.sendExternalRoute(1, vrf.ExternalRoute{VTEP: vtepID, Rack: segmentRack})
+	f.sendExternalRoute(1, vrf.ExternalRoute{VTEP: vtepID + 1, Rack: segmentRack})
+	f.requireBorderRouters(t)
+	setLink(vtepID, 1, fabric.LinkUp)
+	setLink(vtepID+1, 1, fabric.LinkUp)
+	f.requireBorderRouters(t, vtepID, vtepID+1)
+	setLink(vtepID, 2, fabric.LinkDown)
+	f.requireBorderRouters(t, vtepID+1)
+}
+
+func TestGatewayIPInDeadRackYieldsToOtherRoute(t *testing.T) {
+	const gatewayIP, deadRack = receiverIP + 1, remoteRack + 1
+	f := newBorderFixture(t)
+	attachment := fabric.Attachment{Rack: deadRack, Switch: stranger.RouterID, Sequence: 1, Endpoint: stranger.Address, State: fabric.LinkUp}
+	f.send(&wire.Attachments{Records: []fabric.Attachment{attachment}}, &wire.Reachability{Added: []fabric.RouterID{stranger.RouterID}},
+		&wire.Addresses{Records: []fabric.Address{{Key: fabric.Key{VNI: routedVNI, MAC: remoteMAC + 1}, Rack: deadRack, Sequence: 1, IP: gatewayIP}}})
+	f.sendExternalRoute(1, vrf.ExternalRoute{VTEP: vtepID, GatewayIP: gatewayIP.Addr(), Preference: 200})
+	f.sendExternalRoute(1, vrf.ExternalRoute{VTEP: vtepID + 1, Preference: 100})
+	if sent := f.routePacket(externalIP); sent == nil || sent.Rack != deadRack {
+		t.Fatalf("sent %+v, expected a packet for the host of the gateway IP", sent)
+	}
+	f.send(&wire.Reachability{Removed: []fabric.RouterID{stranger.RouterID}})
+	for range 10 {
+		f.routePacket(externalIP)
+		f.RunFor(50 * time.Millisecond)
+	}
+	f.requireBorderRouters(t, vtepID+1)
 }

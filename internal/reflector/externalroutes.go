@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/vrf"
 )
 
 // isFormerGateway reports whether no process is left that would withdraw the external routes of id.
@@ -20,14 +21,16 @@ func (o *orphanState) isFormerGateway(id fabric.RouterID) bool {
 // withdrawExternalRoutes ends the routes of this reflector if it is no gateway, and those of a retired one.
 func (o *orphanState) withdrawExternalRoutes() {
 	networks := &o.reflector.networks
-	if len(o.externalRoutes) == 0 && o.reflector.recovery.isServing {
-		o.externalRoutes = networks.table.ListExternalRoutes(o.isFormerGateway)
+	if !o.reflector.recovery.isServing || !networks.table.HasExternalWriter(o.isFormerGateway) {
+		return
 	}
-	count := min(len(o.externalRoutes), orphanBudget)
-	for _, record := range o.externalRoutes[:count] {
-		if networks.table.Get(record.Key) == record {
-			networks.applyRecord(networks.table.MakeSuccessor(0, record.Key, nil), true)
+	for budget := orphanBudget; budget > 0; o.nextBucket = (o.nextBucket + 1) % vrf.BucketCount {
+		records := networks.table.ListBucket(o.nextBucket)
+		budget -= 1 + len(records)
+		for _, record := range records {
+			if record.Kind == vrf.KindExternalRoute && !record.IsWithdrawn() && o.isFormerGateway(fabric.RouterID(record.Owner)) {
+				networks.applyRecord(networks.table.MakeSuccessor(0, record.Key, nil), true)
+			}
 		}
 	}
-	o.externalRoutes = o.externalRoutes[count:]
 }

@@ -40,7 +40,7 @@ func TestRoutesOfFormerGatewayAreWithdrawn(t *testing.T) {
 			}
 		}
 		f.RunFor(time.Second)
-		if count := len(f.reflector.GetNetworks().ListExternalRoutes(func(fabric.RouterID) bool { return true })); count != test.expectedCount {
+		if count := f.reflector.GetNetworks().GetStatus().ExternalRoutes; count != test.expectedCount {
 			t.Errorf("%s: %d routes are live, expected %d", name, count, test.expectedCount)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -27,8 +26,8 @@ type orphanState struct {
 	unverifiedSince map[fabric.RackID]fabric.Instant
 	checkAt         fabric.Instant
 	unattached      unattachedState
-	// externalRoutes holds the records of former gateways that are still to be withdrawn.
-	externalRoutes []*vrf.Record
+	// nextBucket is where the search for the records of former gateways continues.
+	nextBucket int
 }
 
 func isThirdPartyLink(record fabric.Attachment) bool { return record.Endpoint.IsThirdParty() }

@@ -12,6 +12,11 @@ About half are hashed to the dead switch. The others fail because FRR 8.4 [delet
 **Cause:** a gateway that hears no switch of a rack has no `aliases`, so `exportAttachments` (internal/interop/gateway/export.go) elects the next hop among all attachments, also those that it knew to have failed.
 The type 2 routes stay so that a speaker numbers a move above them, but their second label makes them host routes, which no per-ES withdrawal invalidates at a border router.
 
-**Not fixed.**
+**Fix:** while a gateway knows no usable switch of a rack, its routes in a shared subnet have LOCAL_PREF 50, so those of any other gateway win. Their next hop stays among the switches that were usable last.
+That also covers a VM that has moved since the cut.
 
-**Test:** `test/bugs/gateway/cut_off_gateway_exports_dead_switch.py`.
+**Rejected:** to drop the second label. A border router would then lose every VM when all gateways are cut off from switches that still forward.
+
+**Cost:** the failure of a rack's last link updates each of its routes in a shared subnet. Bridged tenant segments still need only the per-ES withdrawal.
+
+**Tests:** `test/bugs/gateway/cut_off_gateway_exports_dead_switch.py`, `TestCutOffGatewayExportsLastUsableSwitchAsLastResort`.

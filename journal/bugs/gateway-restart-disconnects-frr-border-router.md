@@ -13,6 +13,6 @@ Found by a tester (a model).
 That it counts a next hop's users by prefix is inferred. `maximum-paths ibgp 1` does not help. A VRF device was not tried, because the kernel lacked it.
 The gateways meet the defect because both export the same RD and next hop, and do not ask a client to retain routes across their restart. `TestBorderRoutersConnectNetworkToOutside` has only one gateway.
 
-**Not fixed.**
+**Fix:** each gateway advertises [an anchor route per switch](../frr-anchor-routes.md), whose best path never changes. That entry has the cause in FRR's source.
 
-**Test:** `test/bugs/gateway/gateway_restart_disconnects_frr_border_router.py`.
+**Tests:** `test/bugs/gateway/gateway_restart_disconnects_frr_border_router.py`, `TestEachGatewayAndSwitchHasAnchorsOfItsOwn`.

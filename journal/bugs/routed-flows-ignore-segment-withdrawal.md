@@ -11,6 +11,12 @@ Found by a tester (a model).
 
 **Cause:** `convertPrefixRoute` (internal/interop/gateway/prefiximport.go) makes a host route without the ESI. It is the longest match, and `findExternalHop` (internal/edge/irb/nexthops.go) tests only that its VTEP is reachable.
 
-**Not fixed.**
+**Fix:** the record of a host route names the rack of its Ethernet segment, and a switch ignores it while the VTEP has no link to that. Without another host route the packet follows the subnet's route, and so the aliases.
 
-**Test:** `test/bugs/gateway/routed_flows_ignore_segment_withdrawal.py`.
+**Rejected:** to withdraw those records at the gateway, which takes a write per host; and to ask the MAC's record, which a switch finds only for a host's lowest IPv4 address, and only in a shared subnet.
+
+**Cost:** such a record has 4 more bytes, and the value 2 in its `live` field. Every record of 0.4 keeps its encoding.
+
+The tester's lead that a route with a gateway IP ignores its host's dead rack was fixed [with the other next hops](../gateway-reach.md). `TestGatewayIPInDeadRackYieldsToOtherRoute` now covers it.
+
+**Tests:** `test/bugs/gateway/routed_flows_ignore_segment_withdrawal.py`, `TestHostRouteEndsWithItsLinkToEthernetSegment`, `TestHostRouteNamesItsEthernetSegment`, `TestOnlyRouteWithRackHasNewEncoding`.

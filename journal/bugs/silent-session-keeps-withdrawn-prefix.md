@@ -12,6 +12,6 @@ By the code this lasts until the hold time (90 s in GoBGP) and any graceful rest
 **Cause:** each gateway writes external routes into slots of its own, and the switches use those of all. `handlePrefixChange` (internal/interop/gateway/prefiximport.go) withdraws only
 the receiver's slot, and `auditPrefixes` skips every writer that is reachable. An address has one record, so there the withdrawal at one gateway suffices.
 
-**Not fixed.**
+**Fix:** a gateway whose route another contradicts [tests its own session](../external-routes.md#a-session-that-has-broken-silently), and withdraws its record after 2 s if that is broken. One that only retains the route by graceful restart does so after 1 s.
 
-**Test:** `test/bugs/gateway/silent_session_keeps_withdrawn_prefix.py`.
+**Tests:** `test/bugs/gateway/silent_session_keeps_withdrawn_prefix.py`, `TestBrokenSessionKeepsNoContradictedPrefix`, `TestSuspendedPrefixReturnsWithItsSpeaker`, `TestIdleSessionKeepsPrefixThatOtherGatewayLoses`, `TestProbeHoldsFeedUntilItsResult`.

@@ -51,6 +51,7 @@ const DefaultLocalPreference = 100
 const (
 	CommunityStale       uint32 = 0xffff0006
 	CommunityNoLongLived uint32 = 0xffff0007
+	CommunityNoExport    uint32 = 0xffffff01
 	CommunityNoAdvertise uint32 = 0xffffff02
 )
 
@@ -121,10 +122,15 @@ func SplitAttribute(data []byte) (attribute Attribute, rest []byte, isValid bool
 // AppendInternalAttributes appends the mandatory attributes of a route that an iBGP speaker
 // originates: ORIGIN IGP, an empty AS_PATH and the default LOCAL_PREF.
 func AppendInternalAttributes(buffer []byte) []byte {
-	return append(buffer,
+	return AppendAttributesWithPreference(buffer, DefaultLocalPreference)
+}
+
+// AppendAttributesWithPreference is AppendInternalAttributes with localPreference as the LOCAL_PREF.
+func AppendAttributesWithPreference(buffer []byte, localPreference uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer,
 		FlagTransitive, byte(AttributeOrigin), 1, 0,
 		FlagTransitive, byte(AttributeASPath), 0,
-		FlagTransitive, byte(AttributeLocalPreference), 4, 0, 0, 0, DefaultLocalPreference)
+		FlagTransitive, byte(AttributeLocalPreference), 4), localPreference)
 }
 
 // ContainsUint32 reports whether a list of communities or cluster IDs contains element.

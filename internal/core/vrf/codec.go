@@ -15,6 +15,7 @@ import (
 //	Declaration    VNI(3) MAC(6) count(1) prefixes
 //	ExternalRoute  VNI(3) prefix VTEP(4) Router's MAC(6) gateway IP preference(8)
 //
+// live is 2 instead of 1 for an ExternalRoute that has a rack(4) after its preference.
 // An address is its size(1: 0, 4 or 16) and its bytes, and a prefix is an address and a length(1).
 
 // ErrEncoding is the error of every decoder of this package.
@@ -59,9 +60,15 @@ func (record *Record) AppendTo(data []byte) []byte {
 	return appendValue(appendInteger(record.Key.AppendTo(data), record.Sequence, 8), record.Value)
 }
 
+// liveWithRack leaves the encoding of every other record as it is in the stores of 0.4.
+const liveWithRack = 2
+
 func appendValue(data []byte, value Value) []byte {
 	if value == nil {
 		return append(data, 0)
+	}
+	if route, isRoute := value.(*ExternalRoute); isRoute && route.Rack != fabric.NoRack {
+		return appendInteger(route.appendTo(append(data, liveWithRack)), route.Rack, 4)
 	}
 	return value.appendTo(append(data, 1))
 }
@@ -134,8 +141,10 @@ func readList[Element any](input *reader, readElement func(*reader) Element) (li
 }
 
 func (input *reader) readValue(kind Kind) (value Value) {
+	live := input.readInteger(1)
+	input.require(live <= 1 || live == liveWithRack && kind == KindExternalRoute)
 	switch {
-	case !input.readBool():
+	case live == 0 || input.isInvalid:
 		return nil
 	case kind == KindConfirmation:
 		input.require(false)
@@ -147,9 +156,13 @@ func (input *reader) readValue(kind Kind) (value Value) {
 	case kind == KindDeclaration:
 		value = &Declaration{VM: fabric.Key{VNI: input.readVNI(), MAC: input.readMAC()}, Prefixes: readList(input, (*reader).readPrefix)}
 	default:
-		value = &ExternalRoute{
+		route := &ExternalRoute{
 			VNI: input.readVNI(), Prefix: input.readPrefix(), VTEP: fabric.RouterID(input.readInteger(4)), RouterMAC: input.readMAC(),
 			GatewayIP: input.readAddress(), Preference: input.readInteger(8),
+		}
+		if value = route; live == liveWithRack {
+			route.Rack = fabric.RackID(input.readInteger(4))
+			input.require(route.Rack != fabric.NoRack && route.Rack <= fabric.MaxRackID)
 		}
 	}
 	input.require(value.Validate() == nil)

@@ -190,4 +190,6 @@ type ExternalRoute struct {
 	GatewayIP netip.Addr
 	// Preference is higher for the better BGP path. Routes with the highest share the flows.
 	Preference uint64
+	// Rack, unless it is zero, is the Ethernet segment of a host route. The route is in use only while VTEP has a link to that.
+	Rack fabric.RackID
 }

@@ -168,23 +168,14 @@ func (table *Table) HasExternalRoute(vni fabric.VNI, vtep fabric.RouterID) bool 
 	return table.externalCounts[externalSource{vni, vtep}] > 0
 }
 
-// ListExternalRoutes returns the live external routes of the gateways for which isSelected is true, in ascending order.
-// It visits no route unless such a gateway has one.
-func (table *Table) ListExternalRoutes(isSelected func(gateway fabric.RouterID) bool) (records []*Record) {
+// HasExternalWriter reports whether a gateway for which isSelected is true has a live external route.
+func (table *Table) HasExternalWriter(isSelected func(gateway fabric.RouterID) bool) bool {
 	for gateway, count := range table.writerCounts {
-		if count == 0 || !isSelected(gateway) {
-			continue
-		}
-		for _, routes := range table.routesByVNI {
-			for key, record := range routes {
-				if key.Kind == KindExternalRoute && key.Owner == uint64(gateway) {
-					records = append(records, record)
-				}
-			}
+		if count > 0 && isSelected(gateway) {
+			return true
 		}
 	}
-	slices.SortFunc(records, compareRecords)
-	return records
+	return false
 }
 
 type externalSource struct {

@@ -25,7 +25,7 @@ func drawRecord(random *rand.Rand) *Record {
 		{Key: GetNetworkKey(id), Value: &Network{Name: fmt.Sprint("n", random.IntN(3)), VNI: 5 + vni}},
 		{Key: GetSubnetKey(id, vni), Value: &Subnet{Gateways: []netip.Prefix{netip.PrefixFrom(prefix.Addr().Next(), prefix.Bits())}, HasDHCP: vni > 3}},
 		{Key: GetDeclarationKey(1, random.IntN(4)), Value: &Declaration{VM: fabric.Key{VNI: vni, MAC: 0x020000000001}, Prefixes: []netip.Prefix{prefix}}},
-		{Key: Key{Kind: KindExternalRoute, Owner: 1, Index: random.Uint32N(4)}, Value: &ExternalRoute{VNI: 5 + vni, Prefix: prefix, VTEP: 9, RouterMAC: 0x020000000002}},
+		{Key: Key{Kind: KindExternalRoute, Owner: 1, Index: random.Uint32N(4)}, Value: &ExternalRoute{VNI: 5 + vni, Prefix: prefix, VTEP: 9, RouterMAC: 0x020000000002, Rack: fabric.RackID(vni % 2)}},
 	}[random.IntN(4)]
 	if record.Sequence = fabric.Sequence(1 + random.IntN(3)); random.IntN(5) == 0 {
 		record.Value = nil
@@ -93,6 +93,16 @@ func TestPartitionedDefinitionsConflictUntilOneIsRemoved(t *testing.T) {
 	apply(merged)(merged.PlanSubnetRemoval(3, "red", 100))
 	if subnet := merged.FindSubnet(100); subnet == nil || subnet.Network != 2 || merged.GetStatus().ConflictCount != 0 {
 		t.Errorf("VNI 100 is %v with %+v, expected network 2 and no conflict", subnet, merged.GetStatus())
+	}
+}
+
+func TestOnlyRouteWithRackHasNewEncoding(t *testing.T) {
+	for rack, expectedSize := range map[fabric.RackID]int{fabric.NoRack: 47, 910: 51} {
+		route := &ExternalRoute{VNI: 5, Prefix: netip.MustParsePrefix("10.0.0.5/32"), VTEP: 9, RouterMAC: 0x020000000002, Rack: rack}
+		data := (&Record{Key: Key{Kind: KindExternalRoute, Owner: 1}, Sequence: 1, Value: route}).AppendTo(nil)
+		if record, rest, err := DecodeRecord(data); err != nil || len(rest) > 0 || len(data) != expectedSize || *record.Value.(*ExternalRoute) != *route {
+			t.Errorf("rack %d: %d bytes decode to %+v and the error %v, expected %d bytes and %+v", rack, len(data), record, err, expectedSize, route)
+		}
 	}
 }
 

@@ -222,6 +222,9 @@ func (r *Router) findExternalHop(now fabric.Instant, q *request, route *vrf.Exte
 	switch {
 	case vtep == nil || !vtep.Endpoint.IsThirdParty() || r.Networks.FindL3Network(route.VNI) != q.network:
 		return nextHop{}
+	case route.Rack != fabric.NoRack && !r.Paths.FindRack(route.Rack).HasLinkTo(vtep):
+		// The withdrawal of a per-ES route invalidates the routes of its hosts (RFC 7432 section 8.2).
+		return nextHop{}
 	case route.GatewayIP.IsValid():
 		hop := r.findHost(now, q.network, r.findSubnetRecord(q.network, route.GatewayIP), route.GatewayIP)
 		if hop.kind == hopGateway {

@@ -11,6 +11,15 @@ func (rack *Rack) IsThirdParty() bool {
 	return len(rack.members) > 0 && rack.members[0].remote.Endpoint.IsThirdParty()
 }
 
+// HasLinkTo reports whether vtep has advertised its link to rack, which may be nil.
+func (rack *Rack) HasLinkTo(vtep *Remote) bool {
+	if rack == nil {
+		return false
+	}
+	m := rack.findMember(vtep)
+	return m != nil && m.state != fabric.LinkDown
+}
+
 // ReachesThirdParty implements links.Topology.
 func (s *Selector) ReachesThirdParty() bool {
 	return slices.ContainsFunc(s.topology.remoteList, func(r *Remote) bool { return r.IsReachable() && r.Endpoint.IsThirdParty() })

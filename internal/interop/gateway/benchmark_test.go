@@ -63,3 +63,19 @@ func BenchmarkImport(b *testing.B) {
 		reportWork(b, r, "attachment")
 	}
 }
+
+// BenchmarkAudit has all addresses in one tenant segment, and as many prefixes at each of two gateways.
+func BenchmarkAudit(b *testing.B) {
+	for b.Loop() {
+		f := newConnectedFixture(b, 2)
+		r := f.reflectors[0]
+		f.advertiseRoutes(listManyRoutes(benchmarkAddressCount)...)
+		f.runFor(time.Minute)
+		r.disconnect(highVTEP)
+		f.runFor(time.Minute)
+		r.connect(highVTEP, false)
+		reportWork(b, r, "session")
+		f.stopSecondGateway()
+		reportWork(b, r, "gateway-loss")
+	}
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"math"
 	"net/netip"
 	"slices"
@@ -30,7 +31,7 @@ func (g *Gateway) replaceMACRoutes(key fabric.Key, previous, current *advertisem
 	if current.mobility > 0 {
 		communities = append(communities, bgp.NewMobility(current.mobility))
 	}
-	isUnchanged := previous.hasEqualAttributes(current)
+	isUnchanged, options := previous.hasEqualAttributes(current), routeOptions{isLastResort: current.isLastResort}
 	for _, former := range previous.ips {
 		if !slices.ContainsFunc(current.ips, func(bound boundIP) bool { return bound.ip == former.ip }) {
 			route.IP = former.ip.Addr()
@@ -38,7 +39,7 @@ func (g *Gateway) replaceMACRoutes(key fabric.Key, previous, current *advertisem
 		}
 	}
 	if route.IP = (netip.Addr{}); !isUnchanged && (previous.nextHop != 0 || current.nextHop != 0) {
-		g.setRoute(&route, current.nextHop, communities...)
+		g.setRouteWith(&route, current.nextHop, options, communities...)
 	}
 	for _, bound := range current.ips {
 		if isUnchanged && slices.Contains(previous.ips, bound) {
@@ -52,7 +53,7 @@ func (g *Gateway) replaceMACRoutes(key fabric.Key, previous, current *advertisem
 		if route.IP.Is6() {
 			extended = append(extended, bound.getNeighborFlags())
 		}
-		g.setRoute(&route, current.nextHop, extended...)
+		g.setRouteWith(&route, current.nextHop, options, extended...)
 	}
 }
 
@@ -96,15 +97,37 @@ func selectIf(isAdvertised bool, nextHop fabric.RouterID) fabric.RouterID {
 	return 0
 }
 
+// lastResortPreference is the LOCAL_PREF of routeOptions.isLastResort.
+const lastResortPreference = bgp.DefaultLocalPreference / 2
+
+// routeOptions selects the attributes that are no extended communities.
+type routeOptions struct{ isLastResort, hasNoExport bool }
+
+func (options routeOptions) appendAttributes(buffer []byte) []byte {
+	preference := uint32(bgp.DefaultLocalPreference)
+	if options.isLastResort {
+		preference = lastResortPreference
+	}
+	if buffer = bgp.AppendAttributesWithPreference(buffer, preference); options.hasNoExport {
+		buffer = binary.BigEndian.AppendUint32(append(buffer, bgp.FlagOptional|bgp.FlagTransitive, byte(bgp.AttributeCommunities), 4), bgp.CommunityNoExport)
+	}
+	return buffer
+}
+
 // setRoute advertises route, or withdraws it if nextHop is zero.
 func (g *Gateway) setRoute(route *bgp.Route, nextHop fabric.RouterID, communities ...bgp.ExtendedCommunity) {
+	g.setRouteWith(route, nextHop, routeOptions{}, communities...)
+}
+
+// setRouteWith is setRoute with options.
+func (g *Gateway) setRouteWith(route *bgp.Route, nextHop fabric.RouterID, options routeOptions, communities ...bgp.ExtendedCommunity) {
 	e := &g.exporter
 	e.routeCount++
 	if e.nlri = route.AppendTo(e.nlri[:0]); nextHop == 0 {
 		e.encodedMessage = bgp.AppendUnreach(e.encodedMessage[:0], bgp.FamilyEVPN, e.nlri)
 	} else {
 		communities = append(communities, bgp.NewExtendedCommunity(bgp.KindEncapsulation, bgp.EncapsulationVXLAN))
-		e.attributes = bgp.AppendExtendedCommunities(bgp.AppendInternalAttributes(e.attributes[:0]), communities...)
+		e.attributes = bgp.AppendExtendedCommunities(options.appendAttributes(e.attributes[:0]), communities...)
 		if route.Type == bgp.RouteMulticast {
 			e.attributes = bgp.PMSI{TunnelType: bgp.TunnelIngressReplication, Label: route.Label, Endpoint: route.IP}.AppendTo(e.attributes)
 		}

@@ -39,6 +39,8 @@ type advertisement struct {
 	claimedIP fabric.IPv4
 	subnet    sharedSubnet
 	prefixes  []prefixRoute
+	// isLastResort means that the address is in a shared subnet, and that this gateway knows no usable switch of its rack.
+	isLastResort bool
 }
 
 type boundIP struct {
@@ -48,7 +50,8 @@ type boundIP struct {
 
 // hasEqualAttributes reports whether the routes that both have are equal.
 func (left *advertisement) hasEqualAttributes(right *advertisement) bool {
-	return left.rack == right.rack && left.mobility == right.mobility && left.nextHop == right.nextHop && left.subnet == right.subnet
+	return left.rack == right.rack && left.mobility == right.mobility && left.nextHop == right.nextHop && left.subnet == right.subnet &&
+		left.isLastResort == right.isLastResort
 }
 
 type floodKey struct {
@@ -68,6 +71,8 @@ type exportedRack struct {
 	// nextHops is aliases unless that is empty. The type 2 routes then remain, so that a third-party
 	// switch still numbers a move above them.
 	nextHops []fabric.RouterID
+	// lastAliases is the last value of aliases that was not empty.
+	lastAliases []fabric.RouterID
 }
 
 func newExporter() exporter {
@@ -101,14 +106,24 @@ func (g *Gateway) exportChanges() {
 }
 
 // selectNextHop elects as the switches do, so the loss of one switch changes only its own routes.
-func (rack *exportedRack) selectNextHop(vni fabric.VNI) (winner fabric.RouterID) {
-	digest := fabric.ComputeElectionDigest(vni, rack.id.ESI())
-	for _, candidate := range rack.nextHops {
+func (rack *exportedRack) selectNextHop(vni fabric.VNI, subnet sharedSubnet) (winner fabric.RouterID) {
+	digest, candidates := fabric.ComputeElectionDigest(vni, rack.id.ESI()), rack.nextHops
+	if rack.isLastResort(subnet) && len(candidates) > 0 && len(rack.lastAliases) > 0 {
+		// Those may only be cut off from this gateway. The other switches had failed before.
+		candidates = rack.lastAliases
+	}
+	for _, candidate := range candidates {
 		if winner == 0 || digest.Prefers(candidate, winner) {
 			winner = candidate
 		}
 	}
 	return winner
+}
+
+// isLastResort reports whether the routes of rack in subnet must lose to those of any other gateway. A border router
+// imports no type 1 route, so it does not see that this gateway has withdrawn those.
+func (rack *exportedRack) isLastResort(subnet sharedSubnet) bool {
+	return subnet.Subnet != nil && len(rack.aliases) == 0
 }
 
 func (g *Gateway) exportAddress(key fabric.Key) {
@@ -120,7 +135,7 @@ func (g *Gateway) exportAddress(key fabric.Key) {
 			g.addToRack(location, key.VNI)
 		}
 		if packet.IsValidKey(key) {
-			current.nextHop = e.racks[location].selectNextHop(key.VNI)
+			current.nextHop = e.racks[location].selectNextHop(key.VNI, g.prefixes.findSharedSubnet(key.VNI))
 		}
 	}
 	if current.claimedIP != previous.claimedIP {
@@ -132,11 +147,15 @@ func (g *Gateway) exportAddress(key fabric.Key) {
 		if routed := g.table.GetNetworks().FindSubnet(key.VNI); routed != nil {
 			current.ips = slices.DeleteFunc(current.ips, func(bound boundIP) bool { return routed.IsGateway(bound.ip.Addr()) })
 			current.subnet = g.prefixes.findSharedSubnet(key.VNI)
+			current.isLastResort = e.racks[current.rack].isLastResort(current.subnet)
 			current.prefixes = g.prefixes.listDeclaredRoutes(key, &current)
 		}
 	}
 	g.replaceMACRoutes(key, &previous, &current)
 	g.prefixes.replacePrefixRoutes(previous.prefixes, current.prefixes)
+	if previous.nextHop != current.nextHop || previous.subnet != current.subnet {
+		g.prefixes.replacePrefixRoutes(g.prefixes.appendAnchors(nil, previous.subnet, previous.nextHop), g.prefixes.appendAnchors(nil, current.subnet, current.nextHop))
+	}
 	if previous.rack != fabric.NoRack && previous.rack != current.rack {
 		g.removeFromRack(e.racks[previous.rack], key.VNI)
 	}
@@ -234,7 +253,7 @@ func (g *Gateway) exportAttachments(rack *exportedRack) {
 	g.cutOff.updateCutOffRack(rack.id)
 	aliases, flooders, nextHops := g.classifyAttachments(rack.id)
 	if len(aliases) > 0 {
-		nextHops = aliases
+		nextHops, rack.lastAliases = aliases, aliases
 	}
 	if slices.Equal(aliases, rack.aliases) && slices.Equal(flooders, rack.flooders) && slices.Equal(nextHops, rack.nextHops) {
 		return
@@ -259,10 +278,9 @@ func (g *Gateway) exportAttachments(rack *exportedRack) {
 		}
 	})
 	for _, vni := range vnis {
-		if rack.selectNextHop(vni) != previous.selectNextHop(vni) {
+		if subnet := g.prefixes.findSharedSubnet(vni); rack.selectNextHop(vni, subnet) != previous.selectNextHop(vni, subnet) ||
+			rack.isLastResort(subnet) != previous.isLastResort(subnet) {
 			g.exporter.rescans.add(vni)
-		} else if len(aliases) == 0 || len(previous.aliases) == 0 {
-			g.prefixes.rescanDeclarations(vni)
 		}
 	}
 }
@@ -295,9 +313,9 @@ func (g *Gateway) rescanSegment(vni fabric.VNI) {
 	segment.VisitLive(func(mac fabric.MAC, id fabric.RackID) {
 		if rack, key := e.racks[id], (fabric.Key{VNI: vni, MAC: mac}); rack != nil {
 			if nextHops[id] == 0 {
-				nextHops[id] = rack.selectNextHop(vni)
+				nextHops[id] = rack.selectNextHop(vni, subnet)
 			}
-			if advertised := e.advertised[key]; advertised.nextHop != nextHops[id] || advertised.subnet != subnet {
+			if advertised := e.advertised[key]; advertised.nextHop != nextHops[id] || advertised.subnet != subnet || advertised.isLastResort != rack.isLastResort(subnet) {
 				e.addresses.add(key)
 			}
 		}
@@ -319,5 +337,5 @@ func (g *Gateway) isOutranked(record *fabric.Address, rival *path) bool {
 	rack := exportedRack{id: record.Rack}
 	rack.nextHops, _, _ = g.classifyAttachments(record.Rack)
 	return len(rack.nextHops) == 0 || record.Mobility == 0 && !rival.isExpired() ||
-		cmp.Or(cmp.Compare(rival.getMobility(), record.GetMobilityAt(record.Rack)), cmp.Compare(rack.selectNextHop(record.VNI), rival.vtep.Address)) > 0
+		cmp.Or(cmp.Compare(rival.getMobility(), record.GetMobilityAt(record.Rack)), cmp.Compare(rack.selectNextHop(record.VNI, sharedSubnet{}), rival.vtep.Address)) > 0
 }

@@ -63,6 +63,10 @@ type testReflector struct {
 	// exported describes each of the gateway's routes, by its key, unless it is nil.
 	exported map[string]string
 	dueAt    fabric.Instant
+	// isCutOff means that no speaker acknowledges its output.
+	isCutOff bool
+	// onExport, unless it is nil, gets each change of the gateway's routes.
+	onExport func(change *rib.PathChange)
 }
 
 // newFixture attaches racks 1 and 2 to both switches.
@@ -96,6 +100,9 @@ func (f *fixture) startReflector(index int) {
 			delete(r.exported, string(best.NLRI.AppendKey(nil)))
 		default:
 			r.exported[string(best.NLRI.AppendKey(nil))] = describeRoute(&best)
+		}
+		if r.onExport != nil && best.Source == settings.RouterID {
+			r.onExport(&best)
 		}
 		r.gateway.HandlePathChange(best)
 	}}, r)
@@ -243,7 +250,7 @@ func (r *testReflector) SetHeardVTEPs(addresses []fabric.RouterID) {
 
 func (r *testReflector) Write(node.ConnectionID, []byte)       {}
 func (r *testReflector) WriteShared(node.ConnectionID, []byte) {}
-func (r *testReflector) IsAcknowledged(node.ConnectionID) bool { return true }
+func (r *testReflector) IsAcknowledged(node.ConnectionID) bool { return !r.isCutOff }
 func (r *testReflector) GetBacklog(node.ConnectionID) int      { return 0 }
 
 // connect opens the session of a speaker, which with hasRestart asks for graceful restart.

@@ -52,6 +52,7 @@ type Table interface {
 type Speakers interface {
 	ApplyLocalUpdate(now fabric.Instant, body []byte) error
 	GetSourceSession(now fabric.Instant, routerID fabric.RouterID) rib.SourceSession
+	ProbeSource(now fabric.Instant, routerID fabric.RouterID, since fabric.Instant) rib.ProbeResult
 }
 
 // Status summarizes a gateway.
@@ -106,8 +107,12 @@ func (g *Gateway) NoteAddress(now fabric.Instant, key fabric.Key, previous, loca
 	g.exporter.addresses.add(key)
 	im := &g.importer
 	if im.racks[location] == nil && im.paths[key.VNI][key.MAC] == nil {
+		if im.racks[previous] != nil {
+			im.keys.remove(key)
+		}
 		return
 	}
+	im.keys.add(key)
 	im.scheduleCorrection(now, key)
 	// The records before the first Advance are from a disk or a copy.
 	if g.now != 0 {
@@ -150,10 +155,10 @@ func (g *Gateway) NoteTopology() {
 func (g *Gateway) Advance(now fabric.Instant) fabric.Instant {
 	g.now = now
 	deadline := g.importChanges()
-	hasPrefixWork := g.externals.importPrefixes()
+	deadline = min(deadline, g.externals.importPrefixes())
 	g.prefixes.exportSubnets()
 	g.exportChanges()
-	if deadline = min(deadline, g.cutOff.advanceCutOffRacks()); hasPrefixWork || g.exporter.hasWork() {
+	if deadline = min(deadline, g.cutOff.advanceCutOffRacks()); g.exporter.hasWork() {
 		return now
 	}
 	return deadline
@@ -162,7 +167,7 @@ func (g *Gateway) Advance(now fabric.Instant) fabric.Instant {
 // HasWork reports whether a change has been noted since the last Advance.
 func (g *Gateway) HasWork() bool {
 	return g.importer.isTopologyStale || g.importer.changes.getLength() > 0 || g.exporter.hasWork() ||
-		g.externals.changes.getLength() > 0 || g.prefixes.areSubnetsStale
+		g.externals.hasWork() || g.prefixes.areSubnetsStale
 }
 
 // GetStatus returns the sizes and counters.

@@ -33,8 +33,9 @@ type importer struct {
 	// been heard since. isWriting is true while this gateway changes one.
 	overwrittenAt map[fabric.Key]fabric.Instant
 	isWriting     bool
-	// audit holds the tenant segments that remain of a comparison of all keys. needsAudit starts another.
-	audit      config.VNIRanges
+	// keys holds each address that has a path or a third-party rack. The first auditCount remain of a comparison of all. needsAudit starts another.
+	keys       indexedSet[fabric.Key]
+	auditCount int
 	needsAudit bool
 
 	isTopologyStale              bool
@@ -124,6 +125,7 @@ func (im *importer) addPath(id *routeKey, added *path) {
 		im.paths[key.VNI] = map[fabric.MAC][]*path{}
 	}
 	im.macRoutes[*id], im.paths[key.VNI][key.MAC] = added, append(im.paths[key.VNI][key.MAC], added)
+	im.keys.add(key)
 	im.countRoute(added.vtep, id.speaker, 1)
 	im.addChange(added, added.receivedAt != 0, false)
 }
@@ -164,7 +166,6 @@ func (g *Gateway) importChanges() fabric.Instant {
 	if im.isTopologyStale || g.now >= im.topologyAt {
 		im.isTopologyStale = false
 		im.topologyAt = g.importTopology()
-		g.externals.auditPrefixes()
 	}
 	for budget := workBudget; budget > 0; budget-- {
 		switch {
@@ -174,13 +175,12 @@ func (g *Gateway) importChanges() fabric.Instant {
 			g.correctFirst()
 		case im.retryAt <= g.now:
 			budget -= g.retryRefused()
-		case len(im.audit) > 0:
-			budget -= g.auditSegment(im.audit[0].First)
-			if im.audit[0].First++; im.audit[0].First > im.audit[0].Last {
-				im.audit = im.audit[1:]
+		case im.auditCount > 0:
+			if im.auditCount = min(im.auditCount, len(im.keys.elements)) - 1; im.auditCount >= 0 {
+				g.reviewAddress(im.keys.elements[im.auditCount])
 			}
 		case im.needsAudit:
-			im.needsAudit, im.audit = false, slices.Clone(g.segments)
+			im.needsAudit, im.auditCount = false, len(im.keys.elements)
 		case len(im.corrections) > 0:
 			return min(im.corrections[0].dueAt, im.topologyAt, im.retryAt)
 		default:
@@ -192,6 +192,9 @@ func (g *Gateway) importChanges() fabric.Instant {
 
 // importChange writes at once what the change proves. The rest waits, in case this reflector lags.
 func (g *Gateway) importChange(news change) {
+	if news.isWithdrawal {
+		g.forgetUnusedKey(news.key)
+	}
 	record := g.getRecord(news.key)
 	since := g.getContradictionTime(&record)
 	best, rack := g.selectPath(&record, g.isConfirmed), g.importer.racks[record.Location()]
@@ -200,6 +203,17 @@ func (g *Gateway) importChange(news change) {
 		g.writeAddress(&record, best)
 	} else {
 		g.reviewAddress(news.key)
+	}
+}
+
+// forgetUnusedKey removes key from importer.keys if it has no path, and no live record in a third-party rack.
+func (g *Gateway) forgetUnusedKey(key fabric.Key) {
+	im, location := &g.importer, fabric.NoRack
+	if segment := g.table.GetTable(key.VNI); segment != nil {
+		location, _ = segment.GetLocation(key.MAC)
+	}
+	if im.paths[key.VNI][key.MAC] == nil && im.racks[location] == nil {
+		im.keys.remove(key)
 	}
 }
 
@@ -238,28 +252,6 @@ func (g *Gateway) correctAddress(key fabric.Key) {
 	} else {
 		delete(im.overwrittenAt, key)
 	}
-}
-
-// auditSegment reviews each key of vni that has a path or a third-party rack, and
-// returns how many those are.
-func (g *Gateway) auditSegment(vni fabric.VNI) int {
-	im := &g.importer
-	var macs []fabric.MAC
-	for mac := range im.paths[vni] {
-		macs = append(macs, mac)
-	}
-	slices.Sort(macs)
-	if segment := g.table.GetTable(vni); segment != nil {
-		segment.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
-			if im.racks[rack] != nil && im.paths[vni][mac] == nil {
-				macs = append(macs, mac)
-			}
-		})
-	}
-	for _, mac := range macs {
-		g.reviewAddress(fabric.Key{VNI: vni, MAC: mac})
-	}
-	return len(macs)
 }
 
 // selectPath returns the best path of the address, or nil. A path that graceful restart retains, or whose speaker has been

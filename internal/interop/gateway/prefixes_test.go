@@ -96,6 +96,11 @@ func TestImportedPrefixSurvivesRestartOfGateway(t *testing.T) {
 	}
 }
 
+func (f *fixture) stopSecondGateway() {
+	f.failed[f.reflectors[1].gateway.routerID], f.reflectors = true, f.reflectors[:1]
+	f.noteTopology()
+}
+
 // newTwoGatewayFixture has two gateways with one route of lowVTEP. The first then loses its path to the second.
 func newTwoGatewayFixture(t *testing.T) *fixture {
 	f := newFixture(t, 2)
@@ -106,8 +111,7 @@ func newTwoGatewayFixture(t *testing.T) *fixture {
 		r.receive(lowVTEP, bgp.AppendUnreach(nil, bgp.FamilyEVPN, nil))
 	}
 	f.requireRouterMACs(t, testMAC, testMAC)
-	f.failed[f.reflectors[1].gateway.routerID], f.reflectors = true, f.reflectors[:1]
-	f.noteTopology()
+	f.stopSecondGateway()
 	// The second gateway may be running, and would do the same to the records of the first.
 	f.requireRouterMACs(t, testMAC, testMAC)
 	return f

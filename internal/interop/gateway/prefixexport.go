@@ -1,17 +1,19 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"maps"
 	"net/netip"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
 // A subnet is exported for symmetric IRB (RFC 9135) if it and the L3 VNI of its network are both shared. Each switch that
-// hosts it advertises its prefixes. FRR needs such a stable route with the switch's Router's MAC to keep it as a next hop.
+// hosts it advertises its prefixes.
 
 // prefixExporter derives type 5 routes from the subnets and the declarations.
 type prefixExporter struct {
@@ -41,6 +43,7 @@ type prefixRoute struct {
 	switchID fabric.RouterID
 	l3VNI    fabric.VNI
 	prefix   netip.Prefix
+	isAnchor bool
 }
 
 func (prefixes *prefixExporter) findSharedSubnet(vni fabric.VNI) sharedSubnet {
@@ -58,14 +61,35 @@ func (subnet sharedSubnet) routes(ip netip.Addr) bool {
 	return subnet.Subnet != nil && subnet.FindGateway(ip).Contains(ip) && !subnet.IsGateway(ip)
 }
 
-func (subnet sharedSubnet) listRoutes(switches ...fabric.RouterID) (routes []prefixRoute) {
+func (prefixes *prefixExporter) listSubnetRoutes(subnet sharedSubnet, switches ...fabric.RouterID) (routes []prefixRoute) {
 	if subnet.Subnet == nil {
 		return nil
 	}
 	for _, switchID := range switches {
+		routes = prefixes.appendAnchors(routes, subnet, switchID)
 		for _, gateway := range subnet.Gateways {
-			routes = append(routes, prefixRoute{switchID, subnet.l3VNI, gateway.Masked()})
+			routes = append(routes, prefixRoute{switchID: switchID, l3VNI: subnet.l3VNI, prefix: gateway.Masked()})
 		}
+	}
+	return routes
+}
+
+// appendAnchors appends an anchor of switchID, which may be zero, for each gateway address of subnet. An anchor is a route that no
+// other switch or gateway has, to an address that is no destination (RFC 6890, RFC 6666). FRR forgets that a prefix uses a next
+// hop whenever its best path changes, and deletes the Router's MAC with the last such prefix (journal/frr-anchor-routes.md).
+func (prefixes *prefixExporter) appendAnchors(routes []prefixRoute, subnet sharedSubnet, switchID fabric.RouterID) []prefixRoute {
+	if subnet.Subnet == nil || switchID == 0 {
+		return routes
+	}
+	const hostMask = 1<<24 - 1
+	gatewayID, ipv6 := uint64(prefixes.gateway.routerID), [16]byte{0: 1}
+	binary.BigEndian.PutUint64(ipv6[8:], gatewayID<<32|uint64(switchID))
+	for _, gateway := range subnet.Gateways {
+		address := netip.AddrFrom16(ipv6)
+		if gateway.Addr().Is4() {
+			address = fabric.IPv4((packet.Mix(gatewayID) + uint64(switchID)) & hostMask).Addr()
+		}
+		routes = append(routes, prefixRoute{switchID: switchID, l3VNI: subnet.l3VNI, prefix: netip.PrefixFrom(address, address.BitLen()), isAnchor: true})
 	}
 	return routes
 }
@@ -95,7 +119,8 @@ func (prefixes *prefixExporter) setPrefixRoute(exported prefixRoute, isAdvertise
 	if route.IP.Is4() {
 		route.Gateway = netip.IPv4Unspecified()
 	}
-	prefixes.gateway.setRoute(&route, selectIf(isAdvertised, exported.switchID), prefixes.listRoutingCommunities(exported.switchID, exported.l3VNI)...)
+	prefixes.gateway.setRouteWith(&route, selectIf(isAdvertised, exported.switchID), routeOptions{hasNoExport: exported.isAnchor},
+		prefixes.listRoutingCommunities(exported.switchID, exported.l3VNI)...)
 }
 
 func (prefixes *prefixExporter) listRoutingCommunities(switchID fabric.RouterID, l3VNI fabric.VNI) []bgp.ExtendedCommunity {
@@ -115,10 +140,10 @@ func (prefixes *prefixExporter) exportSubnetHosting(key floodKey, isHosted bool)
 	}
 	if isHosted {
 		segment.switches = append(segment.switches, key.switchID)
-		prefixes.replacePrefixRoutes(nil, segment.subnet.listRoutes(key.switchID))
+		prefixes.replacePrefixRoutes(nil, prefixes.listSubnetRoutes(segment.subnet, key.switchID))
 		return
 	}
-	prefixes.replacePrefixRoutes(segment.subnet.listRoutes(key.switchID), nil)
+	prefixes.replacePrefixRoutes(prefixes.listSubnetRoutes(segment.subnet, key.switchID), nil)
 	if segment.switches = slices.DeleteFunc(segment.switches, func(id fabric.RouterID) bool { return id == key.switchID }); len(segment.switches) == 0 {
 		delete(prefixes.hosted, key.vni)
 	}
@@ -131,7 +156,7 @@ func (prefixes *prefixExporter) exportSubnets() {
 	prefixes.areSubnetsStale = false
 	for _, vni := range slices.Sorted(maps.Keys(prefixes.hosted)) {
 		if segment, current := prefixes.hosted[vni], prefixes.findSharedSubnet(vni); current != segment.subnet {
-			prefixes.replacePrefixRoutes(segment.subnet.listRoutes(segment.switches...), current.listRoutes(segment.switches...))
+			prefixes.replacePrefixRoutes(prefixes.listSubnetRoutes(segment.subnet, segment.switches...), prefixes.listSubnetRoutes(current, segment.switches...))
 			segment.subnet = current
 			prefixes.gateway.exporter.rescans.add(vni)
 		}
@@ -167,7 +192,7 @@ func (prefixes *prefixExporter) listDeclaredRoutes(key fabric.Key, current *adve
 	for _, record := range prefixes.declarations[key.VNI][key.MAC] {
 		for _, prefix := range record.ListPrefixes() {
 			if fabric.RackID(record.Owner) == current.rack {
-				routes = append(routes, prefixRoute{current.nextHop, current.subnet.l3VNI, prefix})
+				routes = append(routes, prefixRoute{switchID: current.nextHop, l3VNI: current.subnet.l3VNI, prefix: prefix})
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -12,6 +14,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/interop/rib"
 )
 
 func (f *fixture) addDualStackNetwork() {
@@ -37,7 +40,7 @@ func (f *fixture) listHostAndPrefixRoutes() []string {
 	})
 }
 
-// listExpectedRoutes has the fields that FRR sends (RFC 9135 section 5.1), for a host behind nextHop.
+// listExpectedRoutes has the fields that FRR sends (RFC 9135 section 5.1), for a host behind nextHop, and the anchors of switches.
 func listExpectedRoutes(nextHop fabric.RouterID, switches ...fabric.RouterID) (routes []string) {
 	for _, ip := range []string{"invalid IP", "fe80::5"} {
 		routes = append(routes, fmt.Sprint("mac [100] ", testMAC, " ", ip, " rack 1 mobility 0 via ", nextHop))
@@ -46,7 +49,7 @@ func listExpectedRoutes(nextHop fabric.RouterID, switches ...fabric.RouterID) (r
 		routes = append(routes, fmt.Sprint("routed type 2 [100 200] ", ip, "/0 labels 100 200 ", vrf.GetRouterMAC(nextHop), " via ", nextHop))
 	}
 	for _, id := range switches {
-		for _, prefix := range []string{"10.0.0.0/24", "fd00::/64"} {
+		for _, prefix := range []string{"10.0.0.0/24", "fd00::/64", fmt.Sprintf("0.232.185.%d/32", 104+uint8(id)), fmt.Sprintf("100::aff:1:a00:%d/128", uint8(id))} {
 			routes = append(routes, fmt.Sprint("routed type 5 [200] ", prefix, " labels 200 0 ", vrf.GetRouterMAC(id), " via ", id))
 		}
 	}
@@ -124,5 +127,57 @@ func TestEachL3VNIKeepsItsRouterMAC(t *testing.T) {
 		if _, records := f.networks.FindMatch(id, template.IP, 32); len(records) != 1 || records[0].Value.(*vrf.ExternalRoute).RouterMAC != mac {
 			t.Errorf("network %v has the routes %v, expected one with the Router's MAC %v", id, records, mac)
 		}
+	}
+}
+
+func TestCutOffGatewayExportsLastUsableSwitchAsLastResort(t *testing.T) {
+	for dead, remaining := range map[fabric.RouterID]fabric.RouterID{firstSwitch: secondSwitch, secondSwitch: firstSwitch} {
+		f := newFixture(t, 1)
+		r, preferences := f.reflectors[0], map[netip.Addr]uint32{}
+		r.onExport = func(change *rib.PathChange) {
+			_, value, _ := bytes.Cut(change.Attributes, []byte{bgp.FlagTransitive, byte(bgp.AttributeLocalPreference), 4})
+			preferences[change.NLRI.Decode().IP] = binary.BigEndian.Uint32(value)
+		}
+		f.addDualStackNetwork()
+		f.addDualStackHost()
+		f.failed[dead] = true
+		f.noteTopology()
+		f.runFor(time.Second)
+		ip := netip.MustParseAddr("10.0.0.5")
+		normalPreference := preferences[ip]
+		f.failed[remaining] = true
+		f.noteTopology()
+		// Two host routes and two anchors remain.
+		if f.runFor(time.Second); r.countRouted("") != 4 || r.countRouted(fmt.Sprint("via ", remaining)) != 4 || preferences[ip] >= normalPreference {
+			t.Errorf("the routes are %v with the preference %d, expected four via %v and less than %d", r.exported, preferences[ip], remaining, normalPreference)
+		}
+		f.failed[remaining] = false
+		f.noteTopology()
+		if f.runFor(time.Second); preferences[ip] != normalPreference {
+			t.Errorf("after the heal the preference is %d, expected %d", preferences[ip], normalPreference)
+		}
+	}
+}
+
+func TestEachGatewayAndSwitchHasAnchorsOfItsOwn(t *testing.T) {
+	f, anchors := newFixture(t, 2), map[netip.Addr]bool{}
+	noExport := binary.BigEndian.AppendUint32([]byte{bgp.FlagOptional | bgp.FlagTransitive, byte(bgp.AttributeCommunities), 4}, bgp.CommunityNoExport)
+	for _, r := range f.reflectors {
+		r.onExport = func(change *rib.PathChange) {
+			if ip := change.NLRI.Decode().IP; change.IsWithdrawn {
+				delete(anchors, ip)
+			} else if bytes.Contains(change.Attributes, noExport) {
+				anchors[ip] = true
+			}
+		}
+	}
+	f.addDualStackNetwork()
+	f.addDualStackHost()
+	if f.runFor(time.Second); len(anchors) != 8 {
+		t.Errorf("the routes with NO_EXPORT are %v, expected one per gateway, switch and family", anchors)
+	}
+	f.WriteNetworkRecord(&vrf.Record{Key: vrf.GetSubnetKey(1, testVNI), Sequence: 2})
+	if f.runFor(time.Second); len(anchors) != 0 {
+		t.Errorf("the anchors %v outlast their subnet", anchors)
 	}
 }

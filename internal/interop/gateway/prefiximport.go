@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 
@@ -37,6 +36,13 @@ type prefixImporter struct {
 	copies map[prefixKey][]*vrf.Record
 	// inherited holds the slots whose record is from an earlier process, until the speaker has repeated its routes.
 	inherited map[int]bool
+	// audit holds the records that remain of a comparison with the routes, and the next starts at auditAt.
+	writers []copyWriter
+	audit   []slotRange
+	auditAt fabric.Instant
+	// doubts holds each entry with a doubtedAt once, in the order of dueAt. contradictions are those of other gateways since the last Advance.
+	doubts         []prefixDoubt
+	contradictions workQueue[*importedPrefix]
 }
 
 type prefixKey struct {
@@ -49,24 +55,47 @@ func getPrefixKey(route *vrf.ExternalRoute) prefixKey {
 	return prefixKey{route.VNI, route.Prefix, route.VTEP}
 }
 
+func getSlotKey(gateway fabric.RouterID, slot int) vrf.Key {
+	return vrf.Key{Kind: vrf.KindExternalRoute, Owner: uint64(gateway), Index: uint32(slot)}
+}
+
+// isEqualRoute is vrf.IsEqual without its allocations. Each value is a *vrf.ExternalRoute or nil.
+func isEqualRoute(left, right vrf.Value) bool {
+	if left == nil || right == nil {
+		return left == right
+	}
+	return *left.(*vrf.ExternalRoute) == *right.(*vrf.ExternalRoute)
+}
+
 // importedPrefix has the paths of one prefix to one VTEP, under any RD and from any speaker.
 type importedPrefix struct {
 	key   prefixKey
 	slot  int
 	paths []prefixPath
+	// doubtedAt is when another gateway last contradicted it, or zero once its speakers have been verified since.
+	doubtedAt fabric.Instant
+	// hasNews means that paths has changed since the last importEntry.
+	hasNews bool
 }
 
 type prefixPath struct {
 	id    routeKey
 	route *vrf.ExternalRoute
+	// receivedAt is that of rib.PathChange.
+	receivedAt fabric.Instant
+	// isSuspended means that another gateway has contradicted the path while its session is broken.
+	isSuspended bool
 }
 
 // handlePrefixChange imports a type 5 route, or the host route of a type 2 route with a second label.
 func (externals *prefixImporter) handlePrefixChange(id *routeKey, update *rib.PathChange) error {
-	g := externals.gateway
+	g, isSuspended := externals.gateway, false
 	if entry := externals.byPath[*id]; entry != nil {
 		delete(externals.byPath, *id)
-		entry.paths = slices.DeleteFunc(entry.paths, func(path prefixPath) bool { return path.id == *id })
+		index := slices.IndexFunc(entry.paths, func(path prefixPath) bool { return path.id == *id })
+		// Without an UPDATE the speaker has not repeated the route.
+		isSuspended = entry.paths[index].isSuspended && update.ReceivedAt == 0
+		entry.paths, entry.hasNews = slices.Delete(entry.paths, index, index+1), true
 		g.importer.countRoute(g.importer.vteps[entry.key.vtep], id.speaker, -1)
 		externals.changes.add(entry)
 	}
@@ -78,7 +107,7 @@ func (externals *prefixImporter) handlePrefixChange(id *routeKey, update *rib.Pa
 		return err
 	}
 	entry := externals.getOrCreateEntry(getPrefixKey(route))
-	externals.byPath[*id], entry.paths = entry, append(entry.paths, prefixPath{*id, route})
+	externals.byPath[*id], entry.hasNews, entry.paths = entry, true, append(entry.paths, prefixPath{*id, route, update.ReceivedAt, isSuspended})
 	g.importer.countRoute(g.importer.vteps[route.VTEP], id.speaker, 1)
 	delete(externals.inherited, entry.slot)
 	externals.changes.add(entry)
@@ -131,6 +160,9 @@ func (externals *prefixImporter) convertPrefixRoute(update *rib.PathChange) (*vr
 		return nil, err
 	}
 	converted.Prefix, converted.VTEP = netip.PrefixFrom(route.IP, int(route.PrefixLength)).Masked(), from.Address
+	if rack := externals.gateway.importer.byESI[route.ESI]; route.Type == bgp.RouteMACIP && rack != nil && rack.findAttachment(from) != nil {
+		converted.Rack = rack.id
+	}
 	if err := converted.Validate(); err != nil {
 		return nil, fmt.Errorf("%v: %w", converted.Prefix, err)
 	}
@@ -158,60 +190,81 @@ func (externals *prefixImporter) noteExternalRoute(previous, record *vrf.Record)
 		externals.noteCopy(previous, record)
 	case slot < len(externals.slots) && externals.slots[slot] != nil:
 		externals.changes.add(externals.slots[slot])
+		externals.doubtEntry(externals.slots[slot], record.Value)
 	case isLive:
 		externals.setSlot(&importedPrefix{key: getPrefixKey(route), slot: slot})
-		externals.inherited[slot], externals.gateway.importer.isTopologyStale = true, true
+		externals.inherited[slot] = true
+		externals.changes.add(externals.slots[slot])
 	}
 }
 
-// importPrefixes reports whether work remains.
-func (externals *prefixImporter) importPrefixes() (hasWork bool) {
-	for budget := workBudget; budget > 0 && externals.changes.getLength() > 0; budget-- {
-		entry := externals.changes.takeFirst()
-		if externals.slots[entry.slot] != entry || externals.inherited[entry.slot] {
-			continue
+// importPrefixes returns its next deadline.
+func (externals *prefixImporter) importPrefixes() fabric.Instant {
+	now := externals.gateway.now
+	externals.updateWriters()
+	for range workBudget {
+		switch {
+		case externals.changes.getLength() > 0:
+			externals.importEntry(externals.changes.takeFirst())
+		case externals.contradictions.getLength() > 0:
+			externals.queueDoubt(externals.contradictions.takeFirst())
+		case len(externals.audit) > 0:
+			externals.auditNextSlot()
+		case externals.auditAt <= now:
+			externals.startAudit()
+		case len(externals.doubts) == 0:
+			externals.doubts = nil
+			return externals.auditAt
+		case externals.doubts[0].dueAt <= now:
+			externals.reviewFirstDoubt()
+		default:
+			return min(externals.doubts[0].dueAt, externals.auditAt)
 		}
-		if externals.writeEntry(entry); len(entry.paths) == 0 {
-			if externals.slots[entry.slot], externals.freeSlots = nil, append(externals.freeSlots, entry.slot); externals.byRoute[entry.key] == entry {
-				delete(externals.byRoute, entry.key)
-			}
-		}
 	}
-	return externals.changes.getLength() > 0
+	return now
 }
 
-// getRoute returns the best route of entry, or nil if entry is nil or has no path.
-func (entry *importedPrefix) getRoute() vrf.Value {
-	if entry == nil || len(entry.paths) == 0 {
-		return nil
-	}
-	return slices.MaxFunc(entry.paths, func(left, right prefixPath) int { return cmp.Compare(left.route.Preference, right.route.Preference) }).route
+func (externals *prefixImporter) hasWork() bool {
+	return externals.changes.getLength()+externals.contradictions.getLength() > 0
 }
 
-func (externals *prefixImporter) writeEntry(entry *importedPrefix) {
+// importEntry keeps the record of an earlier process until this one has the routes of its VTEP.
+func (externals *prefixImporter) importEntry(entry *importedPrefix) {
 	g := externals.gateway
-	table, key := g.table.GetNetworks(), vrf.Key{Kind: vrf.KindExternalRoute, Owner: uint64(g.routerID), Index: uint32(entry.slot)}
-	if route := entry.getRoute(); !vrf.IsEqual(table.GetValue(key), route) {
+	if from := g.importer.vteps[entry.key.vtep]; externals.slots[entry.slot] != entry || externals.inherited[entry.slot] && from != nil && !from.hasKnownPrefixes {
+		return
+	}
+	delete(externals.inherited, entry.slot)
+	table, key := g.table.GetNetworks(), getSlotKey(g.routerID, entry.slot)
+	if route := entry.getRoute(); !isEqualRoute(table.GetValue(key), route) {
 		g.table.WriteNetworkRecord(table.MakeSuccessor(g.table.GetFabricTime(g.now), key, route))
 	}
-	externals.withdrawCopies(externals.appendOutdatedCopies(nil, entry.key))
-}
-
-// auditPrefixes follows importTopology. It withdraws the records of an earlier process, and the outdated ones of a
-// gateway that is out of reach, once this one has the routes of their VTEP.
-func (externals *prefixImporter) auditPrefixes() {
-	g := externals.gateway
-	for _, slot := range slices.Sorted(maps.Keys(externals.inherited)) {
-		if from := g.importer.vteps[externals.slots[slot].key.vtep]; from == nil || from.isGone || from.session == rib.SourceSynchronized {
-			delete(externals.inherited, slot)
-			externals.changes.add(externals.slots[slot])
+	if entry.hasNews {
+		entry.hasNews = false
+		externals.withdrawOutdatedCopies(entry.key)
+	}
+	if len(entry.paths) == 0 {
+		if externals.slots[entry.slot], externals.freeSlots = nil, append(externals.freeSlots, entry.slot); externals.byRoute[entry.key] == entry {
+			delete(externals.byRoute, entry.key)
 		}
 	}
-	var outdated []*vrf.Record
-	for key := range externals.copies {
-		outdated = externals.appendOutdatedCopies(outdated, key)
+}
+
+// getRoute returns the best route of entry, or nil if entry is nil or has no path in use.
+func (entry *importedPrefix) getRoute() vrf.Value {
+	if entry == nil {
+		return nil
 	}
-	externals.withdrawCopies(outdated)
+	var best *vrf.ExternalRoute
+	for index := range entry.paths {
+		if path := &entry.paths[index]; !path.isSuspended && (best == nil || path.route.Preference > best.Preference) {
+			best = path.route
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return best
 }
 
 // NoteNetworkRecord reports that record has replaced previous, which may be nil.

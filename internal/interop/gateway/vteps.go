@@ -24,6 +24,9 @@ type vtep struct {
 	// lacksSpeaker means that one of several speakers may have routes that this reflector has not received.
 	// isConnectedElsewhere means that only other reflectors have a session with a speaker.
 	lacksSpeaker, isConnectedElsewhere bool
+	// hasKnownPrefixes means that it is gone, or that this reflector has the table of each connected speaker, and there is one.
+	// An absent speaker is not awaited, because a running gateway that has it writes its routes again.
+	hasKnownPrefixes bool
 }
 
 // importedRack stands for the single-homed hosts of a VTEP, or for an Ethernet segment.
@@ -100,6 +103,9 @@ func (g *Gateway) importTopology() fabric.Instant {
 			heard = append(heard, v.Address)
 		}
 		v.isGone = !v.isReachable && v.routeCount == 0 && v.session == rib.SourceDisconnected && g.table.IsMeshComplete()
+		if v.hasKnownPrefixes = v.hasKnownPrefixes || v.isGone; v.hasKnownPrefixes && !previous.hasKnownPrefixes {
+			g.externals.auditAt = 0
+		}
 		im.needsAudit = im.needsAudit || v.session > previous.session || v.isGone && !previous.isGone || previous.isReachable && !v.isReachable ||
 			previous.isConnectedElsewhere != v.isConnectedElsewhere
 	}
@@ -115,11 +121,11 @@ func (g *Gateway) importTopology() fabric.Instant {
 // updateSession sets the session of v to the best state of its speakers, and appends the markers of those that this reflector hears.
 // The state is at most SourceSynchronizing while this reflector lacks the table of a speaker that some reflector may have routes of.
 func (g *Gateway) updateSession(v *vtep, markers []fabric.RouterID) []fabric.RouterID {
-	best, isAnyHeardElsewhere, incompleteCount, isAnyAbsent := rib.SourceDisconnected, false, 0, false
+	best, isAnyHeardElsewhere, incompleteCount, isAnyAbsent, isAnySynchronizing := rib.SourceDisconnected, false, 0, false, false
 	for _, speaker := range v.Speakers {
 		state, marker := g.speakers.GetSourceSession(g.now, speaker).State, fabric.GetSpeakerMarker(speaker)
 		isHeardElsewhere := state == rib.SourceDisconnected && g.table.IsReachable(marker)
-		if state == rib.SourceSynchronizing || isHeardElsewhere {
+		if isAnySynchronizing = isAnySynchronizing || state == rib.SourceSynchronizing; state == rib.SourceSynchronizing || isHeardElsewhere {
 			incompleteCount++
 		}
 		if state != rib.SourceDisconnected && g.importer.speakerRouteCounts[speaker] > 0 {
@@ -127,6 +133,7 @@ func (g *Gateway) updateSession(v *vtep, markers []fabric.RouterID) []fabric.Rou
 		}
 		best, isAnyHeardElsewhere, isAnyAbsent = max(best, state), isAnyHeardElsewhere || isHeardElsewhere, isAnyAbsent || state == rib.SourceDisconnected
 	}
+	v.hasKnownPrefixes = best == rib.SourceSynchronized && !isAnySynchronizing
 	// One incomplete table is that of the sender, unless another speaker's is complete.
 	v.lacksSpeaker = isAnyHeardElsewhere || incompleteCount > 1 || incompleteCount == 1 && best == rib.SourceSynchronized
 	v.isConnectedElsewhere = isAnyHeardElsewhere && best == rib.SourceDisconnected

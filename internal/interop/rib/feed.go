@@ -54,12 +54,12 @@ func (rib *RIB) sendRoutes() {
 	rib.visitPeers(&rib.urgentTurn, func(to *peer) {
 		if rib.startScan(to); to.isStarted {
 			_ = rib.sendLog(to, classSegment, false, segmentWindow) &&
-				rib.sendLog(to, classSegment, true, segmentWindow) &&
+				rib.sendLog(to, classSegment, true, segmentWindow) && !to.isProbed() &&
 				rib.sendLog(to, classChange, false, changeWindow)
 		}
 	})
 	rib.visitPeers(&rib.bulkTurn, func(to *peer) {
-		if to.isStarted && rib.sendLog(to, classBurst, false, bulkWindow) && rib.sendLog(to, classBulk, false, bulkWindow) &&
+		if to.isStarted && !to.isProbed() && rib.sendLog(to, classBurst, false, bulkWindow) && rib.sendLog(to, classBulk, false, bulkWindow) &&
 			rib.sendLog(to, classChange, true, bulkWindow) && rib.sendLog(to, classBurst, true, bulkWindow) && rib.sendLog(to, classBulk, true, bulkWindow) {
 			rib.finishScan(to)
 		}

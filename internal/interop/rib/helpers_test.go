@@ -66,9 +66,11 @@ func (setup *harness) WriteShared(connection node.ConnectionID, data []byte) {
 	setup.Write(connection, data)
 }
 
-// GetBacklog reports a full window for a paused client that has anything queued.
-func (setup *harness) IsAcknowledged(node.ConnectionID) bool { return true }
+func (setup *harness) IsAcknowledged(connection node.ConnectionID) bool {
+	return len(setup.clients[connection-1].queue) == 0
+}
 
+// GetBacklog reports a full window for a paused client that has anything queued.
 func (setup *harness) GetBacklog(connection node.ConnectionID) int {
 	target := setup.clients[connection-1]
 	if target.isPaused && !target.hasLargeWindow && len(target.queue) > 0 {

@@ -80,14 +80,22 @@ type SourceSession struct {
 
 // GetSourceSession returns the session of the speaker with routerID.
 func (rib *RIB) GetSourceSession(now fabric.Instant, routerID fabric.RouterID) SourceSession {
+	switch found := rib.findPeer(routerID); {
+	case found == nil:
+		return SourceSession{}
+	case found.hasReceivedEnd || now.Sub(found.establishedAt) >= endOfRIBTimeout && found.source.pathCount == found.source.currentPathCount:
+		return SourceSession{SourceSynchronized, found.establishedAt, found.heardAt}
+	default:
+		return SourceSession{SourceSynchronizing, found.establishedAt, found.heardAt}
+	}
+}
+
+// findPeer returns nil if the speaker with routerID has no session.
+func (rib *RIB) findPeer(routerID fabric.RouterID) *peer {
 	for _, candidate := range rib.peers {
-		switch {
-		case candidate.RouterID != routerID:
-		case candidate.hasReceivedEnd || now.Sub(candidate.establishedAt) >= endOfRIBTimeout && candidate.source.pathCount == candidate.source.currentPathCount:
-			return SourceSession{SourceSynchronized, candidate.establishedAt, candidate.heardAt}
-		default:
-			return SourceSession{SourceSynchronizing, candidate.establishedAt, candidate.heardAt}
+		if candidate.RouterID == routerID {
+			return candidate
 		}
 	}
-	return SourceSession{}
+	return nil
 }

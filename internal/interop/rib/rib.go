@@ -96,6 +96,7 @@ type peer struct {
 	hasReceivedEnd         bool
 	establishedAt, heardAt fabric.Instant
 	sentBytes              uint64
+	probe                  transportProbe
 }
 
 // RIB is the table of standard routes, and the state of each peer's feed.
@@ -248,7 +249,7 @@ func (rib *RIB) runMaintenance() {
 	rib.maintenanceAt = fabric.Never
 	for _, to := range slices.Clone(rib.peers) {
 		rib.maintenanceAt = min(rib.maintenanceAt, rib.now.Add(idleMaintenanceInterval))
-		if rib.isStalled(to) {
+		if rib.pollProbe(to); rib.isStalled(to) {
 			rib.closePeer(to, bgp.NewNotification(bgp.ErrorSendHoldTimerExpired, "peer has read nothing for %s", sendHoldTime))
 		} else if to.startAt > rib.now {
 			rib.maintenanceAt = min(rib.maintenanceAt, to.startAt)
