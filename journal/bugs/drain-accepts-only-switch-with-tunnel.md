@@ -13,9 +13,9 @@
 After its final 500 ms, `drain` asks the switches again. If one has the drained link as its next hop although another link is up, its tunnel to that one has failed.
 The drain is then undone, with exit 1, after `--timeout`. The check follows the pause because a switch finds a failed tunnel only with the traffic that the drain moves to it.
 
-Rejected: watching the drained switch's counters. Broadcasts, probes and third-party switches keep them rising.
+Rejected: watching the drained switch's count of delivered frames. Broadcasts, probes and third-party switches keep it rising.
 
-Cost: a second request to each switch. The drain is also refused if a relay could carry the traffic. Not covered: a cut tunnel that carries no traffic during the drain,
-and a switch that is the only relay between two others. Test: `TestDrainIsRefusedWhileLinkRemainsNextHop`.
+Cost: a second request to each switch. The drain is also refused if a relay could carry the traffic. Not covered: a cut tunnel that carries no traffic during the drain.
+For the reverse direction, see [the next entry](drain-accepts-only-relay.md). Test: `TestDrainIsRefusedWhileLinkRemainsNextHop`.
 
 Found by a tester (a model). `test/bugs/operator/drain_accepts_only_switch_with_tunnel.py` shows it.

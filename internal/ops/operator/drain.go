@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	propagationTime = 500 * time.Millisecond
 	// minConfirmationTimeout leaves time to ask every switch of a large fabric more than once.
 	minConfirmationTimeout = 10 * time.Second
+	// relayTestTime is how long a drained switch must pass no frame between two others, within minRelayTimeout or longer.
+	relayTestTime, minRelayTimeout = propagationTime / 2, 5 * time.Second
 )
 
 // Drain applies request to target. For a switch it returns propagationTime after the other switches and the racks
@@ -178,7 +181,13 @@ func (f *Fabric) waitForSwitches(ctx context.Context, target *Node, request api.
 	if err := waitUntil(ctx, max(f.Timeout, minConfirmationTimeout), confirmation.checkFollowers); err != nil && !request.IsForced {
 		return err
 	}
-	if err := sleepFor(ctx, propagationTime); err != nil || request.IsForced {
+	if request.IsForced {
+		return sleepFor(ctx, propagationTime)
+	}
+	if err := sleepFor(ctx, propagationTime-relayTestTime); err != nil {
+		return err
+	}
+	if err := waitUntil(ctx, max(f.Timeout, minRelayTimeout), confirmation.checkRelaying); err != nil {
 		return err
 	}
 	// A switch finds a failed tunnel only with the traffic that the drain has moved to it.
@@ -291,6 +300,33 @@ func (c *drainConfirmation) checkFollower(ctx context.Context, follower *Node) e
 		}
 	}
 	return nil
+}
+
+// checkRelaying takes relayTestTime, and returns ErrRefused if target passes a frame between two other switches meanwhile.
+// A switch of which only one link is drained keeps running, so it may.
+func (c *drainConfirmation) checkRelaying(ctx context.Context) error {
+	if c.rack != fabric.NoRack {
+		return sleepFor(ctx, relayTestTime)
+	}
+	countRedirected := func() (uint64, error) {
+		var detail struct {
+			Counters struct {
+				Redirected uint64 `json:"redirected"`
+			} `json:"counters"`
+		}
+		status, err := AskNode(ctx, c.nodes, c.target, (*client.Client).GetStatus)
+		_ = json.Unmarshal(status.Detail, &detail) // A status without the field counts as zero.
+		return detail.Counters.Redirected, err
+	}
+	before, err := countRedirected()
+	if err = cmp.Or(err, sleepFor(ctx, relayTestTime)); err != nil {
+		return err
+	}
+	after, err := countRedirected()
+	if err == nil && after != before {
+		return fmt.Errorf("%w: %s relays frames between switches whose tunnel has failed; --force drains it anyway", ErrRefused, c.target.Name)
+	}
+	return err
 }
 
 // isDrainedLinkPreferred reports whether a drained link is a next hop of segment although another link is up. The tunnel to that has failed.

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
@@ -84,5 +85,16 @@ func TestDrainIsRefusedWhileLinkRemainsNextHop(t *testing.T) {
 		})
 		confirmation := drainConfirmation{nodes: f, target: &Node{RouterID: 2}, racks: []fabric.RackID{1}, dependents: []*Node{follower}}
 		expectRefusal(t, isNextHop, confirmation.checkNextHops(t.Context()), isNextHop)
+	}
+}
+
+func TestDrainIsRefusedWhileSwitchRelays(t *testing.T) {
+	for _, increment := range []int32{0, 1} {
+		var redirectedCount atomic.Int32
+		f := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}
+		target := f.addMockNode(t, "leaf-1", api.RoleSwitch, func() api.Status {
+			return api.Status{Detail: fmt.Appendf(nil, `{"counters": {"redirected": %d}}`, redirectedCount.Add(increment))}
+		}, func(*admin.Server) {})
+		expectRefusal(t, increment, (&drainConfirmation{nodes: f, target: target}).checkRelaying(t.Context()), increment > 0)
 	}
 }
