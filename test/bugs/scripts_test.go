@@ -23,7 +23,9 @@ var verdictPattern = regexp.MustCompile(`(?m)^FAIL: .*\n\z`)
 // release is an earlier binary that the scripts of a group in INDEX.tsv need. They read its path from variable.
 type release struct{ commit, variable string }
 
-var releasesByGroup = map[string]release{"upgrade": {"0e3c786", "EVPN_RELEASE"}, "upgrade-0.3": {"d932909", "EVPN_PREVIOUS_RELEASE"}}
+var releasesByGroup = map[string]release{
+	"upgrade": {"0e3c786", "EVPN_RELEASE"}, "upgrade-0.3": {"d932909", "EVPN_PREVIOUS_RELEASE"}, "upgrade-0.4": {"2e9e2cc1", "EVPN_RELEASE_0_4"},
+}
 
 // listScripts returns the paths of the scripts in INDEX.tsv, relative to repositoryRoot.
 func listScripts(t *testing.T) (paths []string) {
