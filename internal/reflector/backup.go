@@ -10,8 +10,8 @@ import (
 	"bilvane.example/evpn/internal/replication/voting"
 )
 
-// networkReadTimeout is how long a Checkpoint waits for its round while a reflector is out of reach.
-const networkReadTimeout = 4 * time.Second
+// A Checkpoint waits for its round up to networkReadTimeout while a reflector is out of reach or has a failing disk, and else up to maxNetworkReadTime.
+const networkReadTimeout, maxNetworkReadTime = 4 * time.Second, 15 * time.Second
 
 // Checkpoint brings to this reflector's disk every address that was durable when it was made. Two other
 // reflectors may have acknowledged one that has not even arrived here. Its methods run on the event loop.
@@ -80,11 +80,15 @@ func (c *Checkpoint) CheckStored() (isStored bool, err error) {
 	return r.disk.IsStored(c.position) && r.disk.AreNetworksStored(c.networkPosition), nil
 }
 
-// checkQuorum returns an error if the round of networkRead needs a reflector that is out of reach. One in reach may need that to vote.
+// checkQuorum returns an error once the round of networkRead is not expected to succeed.
 func (c *Checkpoint) checkQuorum() error {
 	vote := &c.reflector.networks.vote
-	if len(vote.member.ListDisconnected()) == 0 || vote.member.HasConnectedQuorum() && vote.advancedAt.Sub(c.startedAt) < networkReadTimeout {
+	timeout := maxNetworkReadTime
+	if len(vote.member.ListDisconnected())+len(vote.listFailingDisks()) > 0 {
+		timeout = networkReadTimeout
+	}
+	if vote.member.HasConnectedQuorum() && vote.advancedAt.Sub(c.startedAt) < timeout {
 		return nil
 	}
-	return fmt.Errorf("the store may lack networks: %s", vote.describeObstacle())
+	return fmt.Errorf("the store may lack networks, and only --force copies it as it is: %s", vote.describeObstacle())
 }

@@ -206,6 +206,16 @@ func encodeJSON[Value networkRequest | networkResult](value Value) []byte {
 	return data
 }
 
+// listFailingDisks returns the connected reflectors that cannot store a vote.
+func (vote *networkVote) listFailingDisks() (ids []fabric.RouterID) {
+	for _, p := range vote.reflector.mesh {
+		if !p.isClosed && p.status.IsDiskFailing {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
 // describeObstacle returns why a call has no result yet.
 func (vote *networkVote) describeObstacle() string {
 	describeNodes := vote.reflector.networks.removals.describeNodes
@@ -219,6 +229,8 @@ func (vote *networkVote) describeObstacle() string {
 		return "the reflector's disk is failing"
 	case !member.HasConnectedQuorum():
 		return fmt.Sprintf("a call needs a quorum of the reflectors, and %s is out of reach", describeNodes(member.ListDisconnected()))
+	case len(vote.listFailingDisks()) > 0:
+		return fmt.Sprintf("a call needs a quorum of the reflectors, and the disk of %s is failing", describeNodes(vote.listFailingDisks()))
 	case len(member.ListUnanswered()) > 0:
 		return fmt.Sprintf("a call needs a quorum of the reflectors, and %s has not voted: see their status", describeNodes(member.ListUnanswered()))
 	}

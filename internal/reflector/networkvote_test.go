@@ -130,6 +130,35 @@ func TestBackupNamesTheReflectorsThatDoNotVote(t *testing.T) {
 	}
 }
 
+func TestBackupNamesFailingDisks(t *testing.T) {
+	otherPeer := peeringtest.NewIdentity(0)
+	f := newReleaseFixture(meshPeer, otherPeer)
+	for _, p := range []*votingPeer{f.connectVoter(meshPeer), f.connectVoter(otherPeer)} {
+		p.OnMessage = nil
+		f.send(p.Peer, &wire.Status{IsDiskFailing: true})
+	}
+	checkpoint := f.reflector.StartCheckpoint(f.Now, false, nil)
+	f.RunFor(networkReadTimeout + time.Second)
+	if err := checkpoint.checkQuorum(); err == nil || !strings.Contains(err.Error(), "the disk of reflector "+meshPeer.RouterID.String()) || !strings.Contains(err.Error(), "--force") {
+		t.Errorf("the checkpoint returned %v, expected an error that names the disk and --force", err)
+	}
+}
+
+// The first commit ends node.StoreMetadata.IsBackup, which hides the votes of a restored backup.
+func TestFirstCommitReplacesTheVotesOfABackup(t *testing.T) {
+	f := newStartingFixture()
+	f.reflector.BeginRestore(node.StoreMetadata{SavedAt: f.GetFabricTime(), IsBackup: true})
+	f.reflector.RestoreVotes(nil)
+	f.reflector.FinishRestore(true)
+	f.isDiskHeld = true
+	if f.RunFor(time.Second); f.pending == nil {
+		t.Fatal("the reflector has started no commit")
+	}
+	if state, err := voting.DecodeState(f.pending.Votes); err != nil || state.IsVoter {
+		t.Errorf("the first commit has the votes %+v, with %v, expected those of a reflector that does not vote", state, err)
+	}
+}
+
 // BenchmarkPlanRound plans the calls of a full round, which is one step of the event loop, beside 25,000 networks.
 func BenchmarkPlanRound(b *testing.B) {
 	f := newReleaseFixture()

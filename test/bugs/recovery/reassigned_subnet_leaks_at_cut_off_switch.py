@@ -7,7 +7,7 @@ leaf-1 has racks 1 and 2, and routes between them by outdated records. --control
 from harness.deployment import require_condition, run_scenario
 from harness.guests import receive_all
 from harness.quorum import override_quorum
-from harness.routed import add_network, attach_guest
+from harness.routed import add_network, attach_guest, list_subnet_vnis
 from harness.system import run_command
 
 PORT, DATAGRAM_COUNT = 9000, 20
@@ -49,6 +49,18 @@ def check_product(fabric, is_control):
         change_network("add-subnet blue --vni 102 --gateway 10.0.2.1/24 --force", "rr-1")
         change_network("add-subnet red --vni 102 --gateway 10.0.2.1/24 --force", "rr-2")
     require_condition(lambda: count_delivered(blue) == 0, "rack 2 takes only the later definition")
+    run_command("nft flush ruleset")
+    # Rack 2 has shown leaf-1 the later definition, so leaf-1 has revoked the earlier one.
+    require_condition(lambda: all(list_subnet_vnis(fabric, name) == {"blue": [101], "red": [102, 201]} for name in ("leaf-1", "leaf-2")), "red alone has the VNI")
+    fabric.check_equal("datagrams from blue after the revocation", count_delivered(blue), 0)
+    fabric.wait_until_settled()
+
+    change_network("remove-subnet red --vni 102", "rr-1")
+    fabric.partition_nodes(["rr-1", "leaf-1", "leaf-2"], ["rr-2"])
+    with override_quorum(fabric, "rr-1", "rr-2"):
+        # No rack sees the earlier definition before the heal, so none is revoked.
+        change_network("add-subnet red --vni 102 --gateway 10.0.2.1/24 --force", "rr-2")
+        change_network("add-subnet blue --vni 102 --gateway 10.0.2.1/24 --force", "rr-1")
     run_command("nft flush ruleset")
     require_condition(lambda: all(fabric.get_status(name)["detail"]["routing"]["conflicts"] == 1 for name in ("leaf-1", "leaf-2")), "both switches have the conflict")
     fabric.check_equal("datagrams from both networks during the conflict", [count_delivered(blue), count_delivered(red)], [0, 0])
