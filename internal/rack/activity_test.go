@@ -37,12 +37,13 @@ func TestPreparedPortWaitsForRARP(t *testing.T) {
 	f.deliverFrame(0, testVNI, packet.AppendRARP(nil, 2))
 	f.host.AnnounceAll(f.Now)
 	f.RunFor(2500 * time.Millisecond)
-	// The question for the subnet names no address.
-	outputs := slices.DeleteFunc(f.TakeOutputs(), func(output racktest.Output) bool { return output.Kind == packet.KindRouting })
+	// Each link also gets one question for the subnet, which names no address.
+	all := f.TakeOutputs()
+	outputs := slices.DeleteFunc(slices.Clone(all), func(output racktest.Output) bool { return output.Kind == packet.KindRouting })
 	isClaim := func(output racktest.Output) bool {
 		return output.Kind != packet.KindMigration || output.Target != testRack
 	}
-	if len(outputs) != 5*linkCount || slices.ContainsFunc(outputs, isClaim) || len(port.frames) > 0 {
+	if len(all) != 6*linkCount || len(outputs) != 5*linkCount || slices.ContainsFunc(outputs, isClaim) || len(port.frames) > 0 {
 		t.Fatalf("got %+v and %d frames on the port, expected only one KindMigration per packet.MigrationInterval and link", outputs, len(port.frames))
 	}
 	f.expectPendingCount(0)

@@ -63,6 +63,9 @@ func (r *Reflector) replaceMembers(now fabric.Instant) {
 			return false
 		}
 		n.dialer.Cancel(r.network)
+		if last := r.topology.GetAdjacency(n.RouterID); last != nil {
+			r.server.AwaitSwitchesOf(now, last)
+		}
 		r.topology.DeleteAdjacency(n.RouterID)
 		isRemoved := func(id fabric.RouterID) bool { return id == n.RouterID }
 		for _, p := range r.mesh {

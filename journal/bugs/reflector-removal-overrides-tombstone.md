@@ -10,6 +10,6 @@
 
 0.4 has the bug too. The fix does not list this case among what remains.
 
-**Not fixed.**
+**Fix:** at the removal, a reflector awaits its own silent switches among those of the removed one's last Adjacency, for at most an hour (`AwaitSwitchesOf`). `TestSilentSwitchOfARemovedReflectorIsAwaited` covers that.
 
 **Test:** `recovery/reflector_removal_overrides_tombstone`.

@@ -39,6 +39,8 @@ type Peer struct {
 	// storedAt and hasHeardSwitches are from a reflector's last Progress.
 	storedAt         fabric.Timestamp
 	hasHeardSwitches bool
+	// awaitedUntil is set while a silent switch may have tombstones of a removed reflector.
+	awaitedUntil fabric.Instant
 	// hasOldOffers means that pulls has had an offer of an earlier incarnation, whose records the answer may lack.
 	hasOldOffers bool
 	// merged is the latest run of a reflector's numbered changes that this table has merged.

@@ -7,7 +7,7 @@ import (
 	"bilvane.example/evpn/internal/codec/wire"
 )
 
-// An earlier process of a reflector may have sent a tombstone only to its switches, and lost it. A collection would make
+// An earlier process of a reflector, or a removed one, may have sent a tombstone only to its switches. A collection would make
 // them drop it before their upload, so the watermark waits for them (journal/bugs/deleted-address-overrides-tombstone.md).
 
 // predecessor is what a Server knows of that process.
@@ -21,6 +21,29 @@ type predecessor struct {
 	awaitsSwitches bool
 }
 
+// AwaitSwitchesOf precedes the removal of the reflector whose last record is adjacency.
+func (s *Server) AwaitSwitchesOf(now fabric.Instant, adjacency *wire.Adjacency) {
+	for _, p := range s.peers {
+		if !p.isReflector && (adjacency.AwaitsSwitches || fabric.ContainsSorted(adjacency.Switches, p.id)) {
+			p.awaitedUntil, s.retention.awaitsOrphans = now.Add(MaxSwitchAbsence), true
+		}
+	}
+	s.retention.reviewOrphans(now)
+}
+
+func (retention *retention) reviewOrphans(now fabric.Instant) {
+	if !retention.awaitsOrphans {
+		return
+	}
+	retention.awaitsOrphans = false
+	for _, p := range retention.server.peers {
+		if p.isIntroduced && !p.isSuspended {
+			p.awaitedUntil = 0
+		}
+		retention.awaitsOrphans = retention.awaitsOrphans || now < p.awaitedUntil
+	}
+}
+
 // RecordPredecessor takes this reflector's own record from a peer. Only the first can be from an earlier process.
 func (s *Server) RecordPredecessor(adjacency *wire.Adjacency) {
 	if r := &s.retention; !r.hasAdjacency {
@@ -30,7 +53,7 @@ func (s *Server) RecordPredecessor(adjacency *wire.Adjacency) {
 }
 
 // AwaitsSwitches is wire.Adjacency.AwaitsSwitches.
-func (s *Server) AwaitsSwitches() bool { return s.retention.awaitsSwitches }
+func (s *Server) AwaitsSwitches() bool { return s.retention.awaitsSwitches || s.retention.awaitsOrphans }
 
 func (retention *retention) reviewAwaitedSwitches() {
 	retention.awaitsSwitches = !retention.hasHeardSwitches && slices.ContainsFunc(retention.server.peers, func(p *Peer) bool {
@@ -40,7 +63,7 @@ func (retention *retention) reviewAwaitedSwitches() {
 
 // getCollectableTime returns the verified time of the disk, or zero while this reflector stops the collection.
 func (retention *retention) getCollectableTime() fabric.Timestamp {
-	if retention.awaitsSwitches {
+	if retention.server.AwaitsSwitches() {
 		return 0
 	}
 	return retention.storedAt

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
@@ -52,5 +53,25 @@ func TestWatermarkWaitsForTheSwitchesOfAnEarlierProcess(t *testing.T) {
 				t.Error("the watermark has not risen after the wait")
 			}
 		})
+	}
+}
+
+func TestSilentSwitchOfARemovedReflectorIsAwaited(t *testing.T) {
+	f := newServingFixture(t)
+	last := &wire.Adjacency{Switches: []fabric.RouterID{f.client.peer.id}}
+	if f.server.AwaitSwitchesOf(f.now, last); f.server.AwaitsSwitches() {
+		t.Fatal("a switch with a session is awaited")
+	}
+	f.client.peer.CloseSession(f.now)
+	if f.server.AwaitSwitchesOf(f.now, &wire.Adjacency{}); f.server.AwaitsSwitches() {
+		t.Fatal("a switch that the removed reflector did not serve is awaited")
+	}
+	f.server.AwaitSwitchesOf(f.now, last)
+	if f.runFor(2 * testRetention); !f.server.AwaitsSwitches() {
+		t.Fatal("the silent switch is not awaited")
+	}
+	f.connect(f.client, 1)
+	if f.runFor(time.Second); f.server.AwaitsSwitches() {
+		t.Error("the switch is awaited after its return")
 	}
 }

@@ -37,6 +37,8 @@ type retention struct {
 	// isEveryTableLost is the last value of SetEveryTableLost.
 	isEveryTableLost bool
 	predecessor
+	// awaitsOrphans means that some Peer.awaitedUntil has not passed.
+	awaitsOrphans bool
 	// switchVerifiedAt is the latest time before startedAt up to which some switch's table has been verified.
 	switchVerifiedAt fabric.Timestamp
 	// oldestCopy is the earliest claim time of a live record that a copy has supplied before the recovery, or zero.
@@ -238,6 +240,7 @@ func (retention *retention) advanceVerification(now fabric.Instant) {
 		retention.hasHeardSwitches = !slices.ContainsFunc(s.peers, isUnheard) || now.Sub(retention.startedAt) >= MaxSwitchAbsence
 	}
 	retention.reviewAwaitedSwitches()
+	retention.reviewOrphans(now)
 	if len(s.quarantine.segments) > 0 {
 		// The table may lack tombstones and live records, so it stops the collection as an absent reflector does.
 		return
