@@ -54,6 +54,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
+| A frame in a socket or the underlay outlives its tenant | | reasoned, not shown: [a unicast has no send time](bugs/egress-queue-leaks-to-next-tenant.md#the-other-queues), and its header no room for one |
 | A network without a port is lost with every disk and switch | | [no node has it](lost-networks.md). The simulator restores it, as an operator would |
 
 ## Third-party switches
@@ -72,6 +73,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
+| A flood of full frames overflows a socket | `isolation/full_size_flood_drops_other_tenant` | |
 | A guest loses frames in its TAP device | `forwarding/full_tap_queue_drops_arp` | |
 | [A migrated guest reads a long-delayed broadcast twice](bugs/migrating-guest-gets-broadcast-twice.md#on-a-saturated-host) | | seen only in `test/blackbox` without idle cores |
 | [A guest reads a broadcast twice after a restart of every node](blackbox-final-check.md#a-broadcast-twice-after-a-restart-of-every-node) | | seen once, in `test/blackbox`; the cause is only read |

@@ -34,7 +34,20 @@ The tombstone of a network has no name. A `delete` that finds no network waits f
 
 The checks of senders: a datagram, a queue and a rate limit in each switch. They dropped the packets of a VM that no switch in reach knew, against promise 5. That scenario, `no-switch-confirms-the-sender`, now passes.
 
+## The check
+
+`sim.TestReusedVNILeaksNothing` passes one VNI among two networks and a bridged tenant, with equal MACs and IPs, under kills, pauses and partitions. 10,000 fresh seeds had no leak, with 4.1 million routed frames and 28,559 refused calls.
+Its first version let the mutant `removal-awaits-no-switch` survive: it cut off one switch at a time, and the rack then used the other. It now also takes all switches of a rack.
+After a bridged tenant it waits for paused nodes, because no call does, and their sockets may hold that tenant's frames.
+
 ## Costs
+
+`remove-subnet` with 3 reflectors and 4 switches on one host, as the median of 30 calls in three alternating runs:
+
+| | 0.4 | now, with the vote |
+|---|---|---|
+| every node runs | 2.9, 3.5, 2.7 ms | 11.3, 10.5, 10.7 ms |
+| a switch is dead | | fails after 1.02 s, or succeeds after 1.03 s with `--force` |
 
 - A removal takes two round trips to the farthest switch, and a sync on every reflector.
 - With a dead switch or reflector it fails after 1 s until that is back or retired, and `--force` takes that 1 s too. Among 1,500 switches a teardown will often need it.

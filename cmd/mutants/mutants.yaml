@@ -783,3 +783,20 @@
   old: "if !isPlanned && len(requests)"
   new: "if _ = isPlanned; len(requests)"
   test: internal/replication/voting TestRandomSchedulesAreLinearizable
+
+# The release of a VNI
+- name: removal-awaits-no-node
+  file: internal/reflector/removals.go
+  old: "return !table.IsConfirmed(record) })"
+  new: "return table == nil })"
+  test: internal/lab/sim TestReusedVNILeaksNothing
+- name: removal-awaits-no-switch
+  file: internal/reflector/removals.go
+  old: "tracker.getAnsweredID(tracker.listSwitches())"
+  new: "tracker.roundID"
+  test: internal/lab/sim TestReusedVNILeaksNothing
+- name: switch-answers-before-every-reflector-has-the-removal
+  file: internal/reflector/removals.go
+  old: "removal.finalID = service.markers.getNextID()"
+  new: "removal.finalID = removal.firstID"
+  test: internal/reflector TestRemovalAwaitsEveryReflectorAndItsSwitches

@@ -14,3 +14,4 @@ A trace on a copy of the whole switch would need no such list, but copies tables
 It also used up a network's ICMP errors, and no longer does.
 
 Tests: `isolation/reader_injects_frames_by_trace`, `isolation/reader_floods_frames_by_trace`, `edge.TestTraceHasNoEffect`.
+`isolation/reader_calls_have_no_effect` gives every operation generated bodies; 0.4 fails it.
