@@ -20,5 +20,5 @@ No operation lists the VTEPs that a gateway hears. A half passes if one of its g
 
 Cost: one command more in the procedure. An operator who skips it still loses the traffic.
 
-Found by a tester (a model). `test/bugs/clients/upgrade_disconnects_third_party_hosts.py` now expects the refusal, and its control the traffic through every step.
+Found by a tester (a model). `test/bugs/clients/upgrade_disconnects_third_party_hosts.py` expects the refusal, adds the second gateway, and then checks the traffic through every step of an upgrade from 0.4.
 `TestEachHalfNeedsEveryRackAReflectorAndAGateway` covers the other rules.
