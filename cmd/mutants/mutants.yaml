@@ -182,6 +182,16 @@
   old: "{firstFile + secondFile - completeFile, completeFile}"
   new: "{completeFile, firstFile + secondFile - completeFile}"
   test: internal/agent/vmstore TestStoreKeepsWhatItHasConfirmed
+- name: store-keeps-failed-call-in-its-batch
+  file: internal/agent/vmstore/batch.go
+  old: "call.key != \"\" && !call.isDone()"
+  new: "call.key != \"\""
+  test: internal/agent/vmstore TestFailedCallLeavesTheOthersOfItsBatch
+- name: store-applies-call-that-has-failed
+  file: internal/agent/vmstore/batch.go
+  old: "if !call.isDone() {"
+  new: "if true {"
+  test: internal/agent/vmstore TestCallThatFailsAfterItsWriteIsReverted
 - name: store-keeps-no-reserve
   file: internal/agent/vmstore/batch.go
   old: "call.value != nil && store.records[call.key] == nil"

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -14,7 +15,7 @@ import (
 )
 
 // The records of a rack that the configuration lacks at a start stay in the store, because the rack ID may be mistyped. They are
-// restored when the rack returns.
+// restored by a start with the rack. A reload that adds the rack may instead reuse the ID of a retired one.
 
 // getRecordRack returns the first number in key, which is the rack of every kind of record.
 func getRecordRack(key string) fabric.RackID {
@@ -47,7 +48,7 @@ func (agent restorer) omitDormantRecords(records map[string][]byte) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(counts)) {
-		agent.logger.Error("the VM store has a rack that the configuration lacks; its VMs are kept until it returns", "rack", id, "records", counts[id])
+		agent.logger.Error("the VM store has a rack that the configuration lacks; a start with that rack restores its VMs", "rack", id, "records", counts[id])
 	}
 }
 
@@ -59,6 +60,30 @@ func (agent *Agent) copyDormantRecords(settings config.RackHost) map[string][]by
 		return nil
 	}
 	return agent.store.CopyRecords(func(key string) bool { return added[getRecordRack(key)] })
+}
+
+// adoptRecords runs on the loop, with a result of copyDormantRecords. It restores each rack in which a VM still has its device, and
+// deletes the records of the others, which are new racks.
+func (agent restorer) adoptRecords(records map[string][]byte) {
+	isSameRack, deleted := map[fabric.RackID]bool{}, map[string][]byte{}
+	for key, value := range records {
+		var saved savedVM
+		if id := getRecordRack(key); !isSameRack[id] && json.Unmarshal(value, &saved) == nil && hasDevice(&saved.VM) && saved.Failure == "" {
+			description, err := agent.devices.Inspect(getLocation(&saved.VM))
+			isSameRack[id] = err == nil && description.Identity == saved.Identity
+		}
+	}
+	for key := range records {
+		if !isSameRack[getRecordRack(key)] {
+			deleted[key] = nil
+			delete(records, key)
+		}
+	}
+	if len(deleted) > 0 {
+		agent.logger.Warn("deleted the stored VMs of an earlier rack with the ID of an added one", "records", len(deleted))
+		agent.store.PutAll(deleted)
+	}
+	agent.restoreRecords(records)
 }
 
 func (agent restorer) restoreRecords(records map[string][]byte) {

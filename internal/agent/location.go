@@ -96,7 +96,7 @@ func openDirectoryStore(settings config.RackHost, path string, mode creationMode
 		return nil, nil, fmt.Errorf("move the VM store to %s: %w", path, err)
 	}
 	if err == nil {
-		location := storeLocation{path: path, mountPoint: directory.GetMountPoint(), version: vmstore.Version{ID: store.GetID()}}
+		location := storeLocation{path: path, mountPoint: directory.GetMountPoint(), version: vmstore.Version{ID: store.GetID()}, inode: describeInode(path)}
 		if previous != nil {
 			location.version = contents.Version
 		}

@@ -146,10 +146,31 @@ func TestEmptiedOrUnmountedStoreIsNotTakenForNew(t *testing.T) {
 	}
 	expectRefusal(t, settings, "both are empty")
 	requireNoError(t, vmstore.RemoveStore(settings.DataDir))
+	swapRecord(t, settings, "", "hidden")
+	// Only a bind mount has ended if the directory is the same.
+	writeLocations(newReleasedFiles(settings), storeLocation{path: settings.DataDir, mountPoint: settings.DataDir, inode: describeInode(settings.DataDir)})
+	swapRecord(t, settings, "hidden", "hidden")
+	writeLocations(newReleasedFiles(settings), storeLocation{path: settings.DataDir, mountPoint: settings.DataDir})
+	expectRefusal(t, settings, "not mounted")
+	requireNoError(t, vmstore.RemoveStore(settings.DataDir))
 	writeLocations(newReleasedFiles(settings), storeLocation{path: settings.DataDir, mountPoint: settings.DataDir})
 	expectRefusal(t, settings, "not mounted")
 	requireNoError(t, errors.Join(os.RemoveAll(settings.Path+".vms"), os.RemoveAll(settings.Admin+".vms")))
 	swapRecord(t, settings, "", "2")
+}
+
+func TestReleasedFilesAreImportedOnlyIntoNewStore(t *testing.T) {
+	settings := newSettings(t)
+	for _, expected := range []int{1, 0} {
+		requireNoError(t, errors.Join(os.RemoveAll(settings.Admin+".vms"), os.Mkdir(settings.Admin+".vms", 0o700)))
+		requireNoError(t, os.WriteFile(filepath.Join(settings.Admin+".vms", testKey+releasedMarkerSuffix), nil, 0o600))
+		store, records, err := openStore(Options{Settings: settings, Logger: slog.New(slog.DiscardHandler)})
+		requireNoError(t, err)
+		requireNoError(t, store.Commit(testKey, nil))
+		if store.Close(); len(records) != expected {
+			t.Errorf("the store has %d records, expected %d", len(records), expected)
+		}
+	}
 }
 
 func TestSharedDirectoryIsRefused(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/sys/atomicfile"
 )
@@ -22,10 +24,21 @@ type storeLocation struct {
 	// mountPoint and version are zero in a file of 0.4. Each copy that the store has left elsewhere has at most version.Generation.
 	mountPoint string
 	version    vmstore.Version
+	// inode identifies the directory at path, which a bind mount does not change.
+	inode string
 }
 
 func (location storeLocation) getFilePath() string {
 	return filepath.Join(location.directory, locationFileName)
+}
+
+// describeInode returns "" if path is missing.
+func describeInode(path string) string {
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%d:%d", status.Dev, status.Ino)
 }
 
 // readLocations omits a file that was not written in its directory, because a copy names another process's store.
@@ -34,9 +47,9 @@ func readLocations(released releasedFiles) (locations []storeLocation) {
 		location := storeLocation{directory: directory}
 		// Without the file, a start relies on data_dir alone.
 		content, _ := os.ReadFile(location.getFilePath())
-		lines := append(strings.Split(string(content), "\n"), "", "", "")
+		lines := append(strings.Split(string(content), "\n"), "", "", "", "")
 		if directory != "" && lines[0] == directory && lines[1] != "" {
-			location.path, location.mountPoint = lines[1], lines[2]
+			location.path, location.mountPoint, location.inode = lines[1], lines[2], lines[4]
 			_, _ = fmt.Sscanf(lines[3], "%x %d", &location.version.ID, &location.version.Generation)
 			locations = append(locations, location)
 		}
@@ -53,7 +66,7 @@ func writeLocations(released releasedFiles, current storeLocation) {
 			return other == current
 		})
 		if current.directory != "" && !isCurrent && os.MkdirAll(current.directory, 0o700) == nil {
-			content := fmt.Sprintf("%s\n%s\n%s\n%x %d\n", current.directory, current.path, current.mountPoint, current.version.ID, current.version.Generation)
+			content := fmt.Sprintf("%s\n%s\n%s\n%x %d\n%s\n", current.directory, current.path, current.mountPoint, current.version.ID, current.version.Generation, current.inode)
 			// The configuration directory may be read-only. The other location file then suffices until a reboot.
 			_ = atomicfile.Write(current.getFilePath(), strings.NewReader(content), 0o600)
 		}
@@ -67,6 +80,9 @@ func checkLocations(locations []storeLocation, path string, contents vmstore.Con
 		filePaths = append(filePaths, location.getFilePath())
 		switch {
 		case err != nil:
+		case location.path == path && location.mountPoint != "" && location.inode != describeInode(path) && vmstore.CheckMounted(location.mountPoint) != nil:
+			// Any store here is one that the file system has hidden.
+			err = vmstore.CheckMounted(location.mountPoint)
 		case contents.Records != nil:
 			if location.path != path && contents.ID == location.version.ID && contents.Generation <= location.version.Generation &&
 				!slices.ContainsFunc(locations, func(other storeLocation) bool {
@@ -77,8 +93,6 @@ func checkLocations(locations []storeLocation, path string, contents vmstore.Con
 		case location.path != path:
 		case vmstore.HasFiles(path) && contents.ID == 0:
 			err = fmt.Errorf("%w: both are empty", vmstore.ErrDamaged)
-		case location.mountPoint != "":
-			err = vmstore.CheckMounted(location.mountPoint)
 		}
 	}
 	if err != nil {

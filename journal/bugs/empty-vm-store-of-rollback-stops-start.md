@@ -10,6 +10,6 @@
 
 0.4 writes the files that are refused. The script needs its binary in `EVPN_RELEASE_0_4`.
 
-**Not fixed.**
+**Fix:** the store ID is read only inside the snapshot.
 
-**Test:** `storage/empty_vm_store_of_rollback_stops_start`.
+**Tests:** `storage/empty_vm_store_of_rollback_stops_start`, `TestEmptySnapshotOfReleaseOpens`.

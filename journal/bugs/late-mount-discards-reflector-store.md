@@ -10,6 +10,6 @@
 
 0.4 passes the script, so this is a regression.
 
-**Not fixed.**
+**Fix:** a process numbers its commits from the wall clock. A database that is later than the one that it has read, and not its own, is left alone: commits fail, and the error asks for a restart.
 
-**Test:** `storage/late_mount_discards_reflector_store`.
+**Tests:** `storage/late_mount_discards_reflector_store`, `TestStoreOfLateMountIsNotReplaced`.

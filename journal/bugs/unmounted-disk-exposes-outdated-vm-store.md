@@ -10,6 +10,6 @@
 
 0.4 also starts with the hidden files, but in this script keeps the current store. The overwrite is a regression.
 
-**Not fixed.**
+**Fix:** a start checks the recorded mount point whatever `data_dir` holds, unless that is the same inode. A running process overwrites only a generation that it has read or written, or an earlier one.
 
-**Test:** `storage/unmounted_disk_exposes_outdated_vm_store`.
+**Tests:** `storage/unmounted_disk_exposes_outdated_vm_store`, `TestLaterCopyIsNotOverwritten` and `TestEmptiedOrUnmountedStoreIsNotTakenForNew`.

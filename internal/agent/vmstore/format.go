@@ -122,7 +122,7 @@ func decodeLog(contents [fileCount][]byte) (log decodedLog, _ error) {
 		return log, fmt.Errorf("%w: neither has a valid snapshot", ErrDamaged)
 	}
 	var hasMarks, wasInSecond bool
-	log.ID, hasMarks = parseStoreID(contents[log.snapshotFile][frameHeaderSize:])
+	log.ID, hasMarks = parseStoreID(getFrame(contents[log.snapshotFile], 0, log.Generation)[frameHeaderSize:])
 	for log.isMirrored = true; getFrame(first, log.size, log.Generation|revocationFlag) == nil; {
 		hasEnded := func(content []byte) bool {
 			if hasMarks {

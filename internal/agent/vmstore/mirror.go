@@ -45,8 +45,11 @@ type mirror struct {
 	// Version and offset are the end of the committed frames. offset is zero until this disk has a snapshot.
 	Version
 	offset int
-	// lastGeneration is the highest that any file may have.
-	lastGeneration uint64
+	// opened is the log that this process has read, without its frames. Its own snapshots have the generations from
+	// firstGeneration to lastGeneration.
+	opened                          Version
+	openedFrameCount                int
+	firstGeneration, lastGeneration uint64
 	// isVerified means that both files are durable and end at offset, as far as the last operation could tell. checksum is
 	// then that of the bytes before offset.
 	isVerified bool
@@ -115,6 +118,20 @@ func (files *mirror) checkReadable() error {
 	return err
 }
 
+// canOverwrite reports whether log has no confirmed change that this process has never known. The child of the previous process may
+// have added one frame, or one copy of a snapshot.
+func (files *mirror) canOverwrite(log decodedLog) bool {
+	switch {
+	case log.ID != files.ID:
+		return false
+	case log.Generation == files.opened.Generation:
+		return files.openedFrameCount == 0 || len(log.frames) <= files.openedFrameCount+1
+	case log.Generation < files.opened.Generation, files.firstGeneration <= log.Generation && log.Generation <= files.lastGeneration:
+		return true
+	}
+	return files.opened.Generation == 0 && files.offset == 0 || len(log.frames) == 1 && !log.isMirrored
+}
+
 // secureOneFile makes one file a durable copy of whatever log the disk has, so that the other can be overwritten. It writes
 // the bytes that it has read, because the page cache also has those whose sync has failed.
 func (files *mirror) secureOneFile() (FileIndex, error) {
@@ -125,8 +142,8 @@ func (files *mirror) secureOneFile() (FileIndex, error) {
 	case log.frames == nil:
 		// The snapshot repairs the damage.
 		return secondFile, nil
-	case log.ID != files.ID:
-		return 0, errors.New("data_dir now has another VM store: move its files away to keep the running VMs, or stop the process and start it with them")
+	case !files.canOverwrite(log):
+		return 0, errors.New("data_dir now has another or a later VM store: move its files away to keep the running VMs, or stop the process and start it with them")
 	}
 	files.lastGeneration = max(files.lastGeneration, log.Generation)
 	content, flag := slices.Concat(append(log.frames, make([]byte, frameHeaderSize))...)[:log.size], uint64(endFlag)
@@ -146,7 +163,7 @@ func (files *mirror) writeSnapshot(records []byte) (err error) {
 	if !files.isVerified {
 		completeFile, err = files.secureOneFile()
 	}
-	files.lastGeneration = max(files.lastGeneration+1, MinGeneration)
+	files.lastGeneration++
 	frame := encodeFrame(files.lastGeneration, append(fmt.Appendf(nil, storeIDFormat, files.ID), records...))
 	endMark := encodeMark(files.lastGeneration, endFlag)
 	for _, file := range []FileIndex{firstFile + secondFile - completeFile, completeFile} {

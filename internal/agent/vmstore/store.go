@@ -23,6 +23,8 @@ const (
 	checkInterval = time.Second
 	// scrubRate is the number of bytes per checkInterval at which an idle store verifies its whole log.
 	scrubRate = 1 << 20
+	// maxGenerationStep separates two processes whose clocks are behind their store.
+	maxGenerationStep = 1 << 24
 )
 
 // The errors of Commit and Flush, besides those of the Disk.
@@ -124,9 +126,13 @@ func (contents Contents) CopyForOtherDisk() Contents {
 func Open(disk Disk, contents Contents, logger *slog.Logger) *Store {
 	store := &Store{
 		logger: logger, wakeup: make(chan struct{}, 1), closed: make(chan struct{}),
-		files:   mirror{disk: disk, Version: contents.Version, offset: contents.log.size, lastGeneration: contents.Generation},
+		files:   mirror{disk: disk, Version: contents.Version, offset: contents.log.size, opened: contents.Version, openedFrameCount: len(contents.log.frames)},
 		records: map[string][]byte{}, unsavedKeys: map[string]uint64{}, requests: map[*request]struct{}{},
 	}
+	// The generations of any two processes differ, also if both have read the same copy, so an end mark identifies its history.
+	// The wall clock puts the later of the two ahead.
+	store.files.lastGeneration = max(contents.Generation, MinGeneration, uint64(max(0, time.Now().UnixNano()))) + rand.Uint64N(maxGenerationStep)
+	store.files.firstGeneration = store.files.lastGeneration + 1
 	for key, value := range contents.Records {
 		store.setRecord(key, value)
 	}
@@ -135,8 +141,7 @@ func Open(disk Disk, contents Contents, logger *slog.Logger) *Store {
 	switch log := contents.log; {
 	case log.frames == nil:
 		if contents.Version == (Version{}) {
-			// The generations of two stores differ too, so an end mark identifies its store.
-			store.files.ID, store.files.lastGeneration = rand.Uint64()|1, MinGeneration+rand.Uint64N(revocationFlag/2)
+			store.files.ID = rand.Uint64() | 1
 		}
 		// No record has the empty key, which makes each Flush wait for the first snapshot.
 		markUnsaved("", nil)

@@ -2,8 +2,10 @@ package vmstore_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"maps"
 	"os"
@@ -157,21 +159,67 @@ func TestIdleStoreReplacesDeletedFiles(t *testing.T) {
 	})
 }
 
-func TestEmptyStoreImportsOnlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk, importCount := &agenttest.Disk{}, 0
-		for range 2 {
-			contents, err := vmstore.Read(disk.Open())
-			if contents.Records == nil {
-				importCount, contents.Records = importCount+1, map[string][]byte{"key": []byte("imported")}
+func TestStoreWithoutRecordsDiffersFromNone(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *agenttest.Disk, store *vmstore.Store) {
+		requireNoError(t, store.Commit("key", nil))
+		if contents, err := vmstore.Read(disk.Open()); err != nil || contents.Records == nil || len(contents.Records) > 0 {
+			t.Errorf("Read returned %#v and %v, expected an empty map", contents.Records, err)
+		}
+	})
+}
+
+// 0.4 leaves the bytes after its snapshot, which has no store ID.
+func TestEmptySnapshotOfReleaseOpens(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *agenttest.Disk, _ *vmstore.Store) {
+		for file := range vmstore.FileIndex(2) {
+			disk.EditFile(file, func(content []byte) []byte {
+				clear(content[4:8])
+				binary.BigEndian.PutUint64(content[8:], binary.BigEndian.Uint64(content[8:])+1)
+				binary.BigEndian.PutUint32(content, crc32.Checksum(content[4:16], crc32.MakeTable(crc32.Castagnoli)))
+				return content
+			})
+		}
+		expectValue(t, disk.Open(), "key", "")
+	})
+}
+
+func TestLaterCopyIsNotOverwritten(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runWithStore(t, func(t *testing.T, current *agenttest.Disk, running *vmstore.Store) {
+			hidden := &agenttest.Disk{}
+			if hidden.ReplaceFiles(current.CopyFiles()); isRestarted {
+				current = &agenttest.Disk{}
+				current.ReplaceFiles(hidden.CopyFiles())
+				running, _ = openStore(t, current.Open())
+				defer running.Close()
 			}
-			store := vmstore.Open(disk.Open(), contents, slog.Default())
-			requireNoError(t, errors.Join(err, store.Commit("key", nil)))
-			store.Close()
+			requireNoError(t, errors.Join(running.Commit("key", []byte("later")), running.Commit("key", []byte("latest"))))
+			outdated, _ := openStore(t, hidden.Open())
+			defer outdated.Close()
+			requireNoError(t, outdated.Commit("other", []byte("1")))
+			if hidden.ReplaceFiles(current.CopyFiles()); outdated.Commit("other", []byte("2")) == nil {
+				t.Error("Commit has succeeded on a later copy")
+			}
+			expectValue(t, hidden.Open(), "key", "latest")
+		})
+	}
+}
+
+func TestFailedCallLeavesTheOthersOfItsBatch(t *testing.T) {
+	runWithStore(t, func(t *testing.T, disk *agenttest.Disk, store *vmstore.Store) {
+		// The first stall joins a Put and a Commit in one batch, and the second outlasts the Commit.
+		disk.SetFault(agenttest.StalledSync, 1)
+		store.Put("first", []byte("1"))
+		synctest.Wait()
+		store.Put("other", []byte("kept"))
+		time.AfterFunc(time.Second, func() { disk.SetFault(agenttest.StalledSync, 0) })
+		if err := store.Commit("key", []byte("new")); !errors.Is(err, vmstore.ErrStalled) {
+			t.Fatalf("Commit returned %v, expected %v", err, vmstore.ErrStalled)
 		}
-		if expectValue(t, disk.Open(), "key", ""); importCount != 1 {
-			t.Errorf("importCount is %d, expected 1", importCount)
-		}
+		disk.SetFault(agenttest.Healthy, 0)
+		synctest.Wait()
+		expectValue(t, disk.Open(), "other", "kept")
+		expectValue(t, disk.Open(), "key", "old")
 	})
 }
 

@@ -89,17 +89,16 @@ func recoverPebblePanic(err *error) {
 }
 
 // openDatabase opens the database at path, and verifies that it is of this fabric and has every
-// reported commit, which is at least minCommitNumber. It does not read the records. If isReadOnly is
+// reported commit. It does not read the records. If isReadOnly is
 // set and no commit was ever reported, a missing database is pebble.ErrDBDoesNotExist.
-func openDatabase(path string, options Options, isReadOnly bool, minCommitNumber uint64) (*database, error) {
+func openDatabase(path string, options Options, isReadOnly bool) (*database, error) {
 	if err := options.Identity.checkStore(options.FS, path); err != nil {
 		return nil, err
 	}
-	markedNumber, err := readCommitMarker(options.FS, path)
+	minCommitNumber, err := readCommitMarker(options.FS, path)
 	if err != nil {
 		return nil, classifyOpenError(err, nil)
 	}
-	minCommitNumber = max(minCommitNumber, markedNumber)
 	db := &database{path: path, disk: newFailStopFS(path, options), tuning: options.tuning}
 	err = func() (err error) {
 		defer recoverPebblePanic(&err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -157,7 +158,8 @@ func (m *faultModel) restartProcess(isDamaged bool) {
 	// The reflector catches up.
 	m.reportedCount, m.pending = int(contents.Metadata.SavedAt), nil
 	if m.reportedCount != m.getBatchCount() {
-		m.pending = m.buildRewrite(m.generateBatch().Metadata)
+		// A disk with a commit that this process has not read would be a late mount.
+		m.pending, m.earlierDisks = m.buildRewrite(m.generateBatch().Metadata), nil
 	}
 }
 
@@ -241,5 +243,26 @@ func TestCheckRestartRefusesOnlyWhatStopsTheNextProcess(t *testing.T) {
 		if commitErr, err := store.commitAndWait(&node.StoreBatch{}), store.CheckRestart(); commitErr == nil || (err != nil) != step.isRefused {
 			t.Errorf("with errors of operation %d, the commit returned %v and CheckRestart %v", step.kind, commitErr, err)
 		}
+	}
+}
+
+func TestStoreOfLateMountIsNotReplaced(t *testing.T) {
+	for _, hiddenCount := range []int{0, 2} {
+		directory, late, expected := t.TempDir(), t.TempDir(), newModel(9)
+		store, _ := openStore(t, directory, Options{})
+		expected.commitBatches(t, store, hiddenCount)
+		requireNoError(t, store.Close())
+		store, _ = openStore(t, late, Options{})
+		requireNoError(t, errors.Join(store.commitAndWait(expected.buildRewrite(expected.generateBatch().Metadata)), store.Close()))
+		store, _ = openStore(t, directory, Options{})
+		requireNoError(t, store.commitAndWait(&node.StoreBatch{}))
+		requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(late, directory)))
+		for range 3 {
+			if err := store.commitAndWait(&node.StoreBatch{Clear: true}); err == nil || errors.Is(err, node.ErrStoreLost) {
+				t.Fatalf("the commit returned %v, expected an error other than ErrStoreLost", err)
+			}
+		}
+		requireNoError(t, errors.Join(store.CheckRestart(), store.Close()))
+		expected.checkContents(t, readContents(t, directory, nil), expected.getBatchCount())
 	}
 }

@@ -38,7 +38,7 @@ func (store *Store) Snapshot(directory string) error {
 // VerifySnapshot reads every record of the result of Snapshot in directory, while commits continue. A snapshot
 // has the bytes of the database, so damage to it is also reported to Options.OnLoss.
 func (store *Store) VerifySnapshot(directory string) error {
-	db, err := openDatabase(getDatabasePath(directory), store.options, true, 0)
+	db, err := openDatabase(getDatabasePath(directory), store.options, true)
 	if err == nil {
 		_, err = db.scanRecords(func(Contents) {})
 		if err = db.closeAfterError(err); err == nil {

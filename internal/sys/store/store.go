@@ -114,9 +114,11 @@ type Store struct {
 	// metadata is that of commitNumber, and failedMetadata that of each later commit that has failed, and may be on the disk.
 	metadata       node.StoreMetadata
 	failedMetadata []node.StoreMetadata
-	// firstNumber is that of the first commit of a new database. It exceeds those of each database that was lost.
-	// lastNumber is the highest that was restored or attempted.
-	firstNumber, lastNumber uint64
+	// restoredNumber is the commit that Load has read. The numbers from firstNumber to lastNumber are those that this process has
+	// attempted. They begin at the wall clock in nanoseconds, so no other process has them.
+	restoredNumber, firstNumber, lastNumber uint64
+	// minNumber is the lowest for the next commit. It exceeds those of each database that was lost.
+	minNumber uint64
 	// corruption is set from the loss of committed data until a batch with Clear replaces the database.
 	corruption error
 	// isUnreadable means that a read has failed with EIO in the last attempt to open the database.
@@ -189,6 +191,8 @@ func (store *Store) Load(deliver func(part Contents)) (isIntact bool, err error)
 	if store.segments == nil {
 		store.segments = segmentSet{}
 	}
+	store.firstNumber = max(store.restoredNumber+1, uint64(max(0, time.Now().UnixNano())))
+	store.minNumber, store.lastNumber = store.firstNumber, store.firstNumber-1
 	store.stopped = make(chan struct{})
 	go store.serveRequests()
 	return isIntact, nil
@@ -237,7 +241,7 @@ func (store *Store) readDatabase(deliver func(part Contents)) error {
 	if _, err := store.options.FS.Stat(store.databasePath); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	db, err := openDatabase(store.databasePath, store.options, true, 0)
+	db, err := openDatabase(store.databasePath, store.options, true)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) && !errors.Is(err, ErrCorrupt) {
 		return nil
 	} else if err != nil {
@@ -251,7 +255,7 @@ func (store *Store) readDatabase(deliver func(part Contents)) error {
 		return err
 	}
 	store.commitNumber, store.compactor.versionCounts, store.segments = db.commitNumber, summary.versionCounts, summary.segments
-	store.metadata, store.lastNumber = db.metadata, db.commitNumber
+	store.metadata, store.restoredNumber = db.metadata, db.commitNumber
 	return db.close()
 }
 
@@ -425,9 +429,12 @@ func (store *Store) openForCommits() error {
 	if err := store.renameFormat1(); err != nil {
 		return err
 	}
-	db, err := openDatabase(store.databasePath, store.options, false, store.commitNumber)
+	db, err := openDatabase(store.databasePath, store.options, false)
 	if err != nil {
 		return err
+	}
+	if db.commitNumber > store.restoredNumber && (db.commitNumber < store.firstNumber || db.commitNumber > store.lastNumber) {
+		return errors.Join(fmt.Errorf("%s now has a store that this process has never read, as after a late mount: restart the reflector to use it, or move it away", store.databasePath), db.close())
 	}
 	if err := db.closeAfterError(store.checkLastCommit(db)); err != nil {
 		return err
@@ -447,13 +454,13 @@ func (store *Store) openForCommits() error {
 }
 
 // checkLastCommit returns an error unless db ends with a commit that this process has restored or written. A disk that returns
-// after a repair, or is mounted late, has another history.
+// after a repair has an earlier one.
 func (store *Store) checkLastCommit(db *database) error {
 	isSame := func(metadata node.StoreMetadata) bool {
 		return metadata.SavedAt == db.metadata.SavedAt && metadata.Retention == db.metadata.Retention
 	}
 	if db.commitNumber == store.commitNumber && isSame(store.metadata) ||
-		db.commitNumber >= max(store.commitNumber+1, store.firstNumber) && db.commitNumber <= store.lastNumber && slices.ContainsFunc(store.failedMetadata, isSame) {
+		db.commitNumber >= max(store.commitNumber+1, store.minNumber) && slices.ContainsFunc(store.failedMetadata, isSame) {
 		return nil
 	}
 	return fmt.Errorf("its last commit, number %d, is not the last of this process", db.commitNumber)
@@ -466,14 +473,14 @@ func (store *Store) writeBatch(batch *node.StoreBatch) error {
 		}
 		store.options.Logger.Error("replacing the store", "error", store.corruption, "moved_to", filepath.Join(store.directory, corruptDirectory))
 		store.corruption, store.commitNumber, store.metadata = nil, 0, node.StoreMetadata{}
-		store.firstNumber = store.lastNumber + 1
+		store.minNumber = store.lastNumber + 1
 	}
 	if err := store.ensureOpen(); err != nil {
 		return err
 	}
-	number := max(store.db.commitNumber+1, store.firstNumber)
+	number := max(store.db.commitNumber+1, store.minNumber)
 	store.lastNumber = max(store.lastNumber, number)
-	if err := store.db.writeBatch(batch, number); err != nil {
+	if err := store.db.writeBatch(batch, number, store.metadata.IsBackup && store.commitNumber == store.restoredNumber); err != nil {
 		if !slices.Contains(store.failedMetadata, batch.Metadata) {
 			store.failedMetadata = append(store.failedMetadata, batch.Metadata)
 		}

@@ -32,4 +32,10 @@ func TestRestoredBackupHasNoVotes(t *testing.T) {
 	if contents := readContents(t, directory, vfs.Default); contents.Votes != nil || contents.Metadata.SavedAt != 7 {
 		t.Errorf("the store has the votes %q and %+v, expected none and the commit", contents.Votes, contents.Metadata)
 	}
+	store, _ = openStore(t, directory, Options{})
+	requireNoError(t, store.commitAndWait(&node.StoreBatch{Metadata: node.StoreMetadata{SavedAt: 8}}))
+	requireNoError(t, store.Close())
+	if contents := readContents(t, directory, vfs.Default); contents.Votes != nil {
+		t.Errorf("the store has the votes %q after its first commit, expected none", contents.Votes)
+	}
 }

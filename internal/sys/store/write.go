@@ -16,7 +16,8 @@ import (
 type segmentSet map[fabric.VNI]struct{}
 
 // writeBatch returns nil only after batch is durable, in files that the next start will find. number exceeds db.commitNumber.
-func (db *database) writeBatch(batch *node.StoreBatch, number uint64) error {
+// hasRestoredVotes means that the database has the votes of a backup.
+func (db *database) writeBatch(batch *node.StoreBatch, number uint64, hasRestoredVotes bool) error {
 	changeCount := len(batch.Addresses) + len(batch.Deleted)
 	writes := db.pebble.NewBatchWithSize(changeCount * changeSize * 5 / 4)
 	defer writes.Close()
@@ -39,6 +40,8 @@ func (db *database) writeBatch(batch *node.StoreBatch, number uint64) error {
 	}
 	if batch.Votes != nil {
 		_ = writes.Set([]byte{votesPrefix}, batch.Votes, nil)
+	} else if hasRestoredVotes {
+		_ = writes.Delete([]byte{votesPrefix}, nil)
 	}
 	if db.commitNumber == 0 {
 		_ = writes.Set([]byte{originPrefix}, nil, nil)
