@@ -12,9 +12,18 @@ import (
 // readinessPollInterval is longer than pollInterval, because each round makes a TLS handshake per node.
 const readinessPollInterval = 200 * time.Millisecond
 
-// WaitUntilReady returns nil once each of targets has been ready. Once ctx has ended it returns the others, with the reason of the first.
-func (f *Fabric) WaitUntilReady(ctx context.Context, targets []*Node, required client.Readiness) (reason error) {
-	for {
+// WaitUntilReady returns nil once each of targets has been ready after all had been, because the start of one node gives work to another.
+// A busy fabric may never be settled at one instant. Once ctx has ended it returns the others, with the reason of the first.
+func (f *Fabric) WaitUntilReady(ctx context.Context, targets []*Node, required client.Readiness) error {
+	hasWaited, err := f.waitForEachNode(ctx, targets, required)
+	if hasWaited && err == nil && len(targets) > 1 {
+		_, err = f.waitForEachNode(ctx, targets, required)
+	}
+	return err
+}
+
+func (f *Fabric) waitForEachNode(ctx context.Context, targets []*Node, required client.Readiness) (hasWaited bool, reason error) {
+	for ; ; hasWaited = true {
 		answers, firstErr := AskNodes(ctx, f, targets, func(client *client.Client, ctx context.Context) (api.Empty, error) {
 			status, err := client.GetStatus(ctx)
 			if err == nil {
@@ -23,7 +32,7 @@ func (f *Fabric) WaitUntilReady(ctx context.Context, targets []*Node, required c
 			return api.Empty{}, err
 		})
 		if firstErr == nil {
-			return nil
+			return hasWaited, nil
 		}
 		var remaining []*Node
 		var names []string
@@ -36,7 +45,7 @@ func (f *Fabric) WaitUntilReady(ctx context.Context, targets []*Node, required c
 			reason = fmt.Errorf("%s (%w)", JoinNames(names), firstErr)
 		}
 		if sleepFor(ctx, readinessPollInterval) != nil {
-			return reason
+			return true, reason
 		}
 	}
 }
