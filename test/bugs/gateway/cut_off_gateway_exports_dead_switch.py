@@ -65,8 +65,7 @@ def check_product(fabric, is_control):
     fabric.set_drop_rules(["ip saddr 192.0.2.1 ip daddr { 192.0.2.2, 127.0.1.0/24 }", "ip daddr 192.0.2.1 ip saddr { 192.0.2.2, 127.0.1.0/24 }"])
     for delay in (3, 15):
         time.sleep(delay)
-        # The count also depends on the defect in gateway_restart_disconnects_frr_border_router.py, so it is no check.
-        print(f"working flows: {count_working_flows(frr, guest.ip)} of {len(SOURCE_IPS)}")
+        fabric.check_equal(f"working flows after a further {delay} s", count_working_flows(frr, guest.ip), len(SOURCE_IPS))
         next_hops = list_next_hops(frr, guest.ip)
         is_each_alive = all("switch-" + next_hop.rsplit(".", 1)[1] in fabric.processes for next_hop in next_hops)
         fabric.check_true(f"each next hop of FRR for the VM is alive after a further {delay} s", is_each_alive, next_hops)
