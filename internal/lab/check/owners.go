@@ -89,10 +89,6 @@ func (c *routerCheck) checkIPOwners() {
 		ownerRack := c.vms[owner.vm].getRackAt(query.Time)
 		// An emulated VM's request reaches no VM of its own rack.
 		if query.Time >= c.run.SettledAt && len(query.results) == 0 && (query.Flag == history.FlagRouted || ownerRack != query.Rack) && !c.racks[ownerRack].isMissing {
-			if query.Flag == history.FlagRouted && c.mayHaveLostNetworks() {
-				c.exempted[exemptionCopiesLost]++
-				continue
-			}
 			c.addViolation(report.WrongOwners, location, "found no owner of %v for rack %d after settling, expected %v", ip, query.Rack, c.oracle.VMs[owner.vm].Key)
 		}
 		for _, result := range query.results {
@@ -109,15 +105,6 @@ func (c *routerCheck) checkIPOwners() {
 			}
 		}
 	}
-}
-
-// mayHaveLostNetworks reports whether every router has been killed, and each reflector has lost its disk in that. No rack has a copy of the networks.
-func (c *checker) mayHaveLostNetworks() bool {
-	return !slices.ContainsFunc(c.routers, func(r *router) bool {
-		return !slices.ContainsFunc(c.faults, func(current *fault) bool {
-			return current.Action == history.ActionKill && current.isTarget[r.index] && (!r.isReflector || current.Disk == "empty" || current.Disk == "corrupt")
-		})
-	})
 }
 
 func describeIPResult(result *history.Record) string {
