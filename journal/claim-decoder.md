@@ -28,4 +28,4 @@ In a run of 600,000 frames, 54,373 changed the guest, and each was a claim.
 
 ## What remains
 
-Neighbor discovery whose header is in a later fragment is no claim. Linux discards it, as RFC 6980 and RFC 8200 require; a guest that does neither needs `--ips` on its neighbors. So does a forged ICMPv4 redirect.
+Neighbor discovery whose header is in a later fragment is no claim. Linux discards it, as RFC 6980 and RFC 8200 require; a guest that does neither needs `--ips` on its neighbors.

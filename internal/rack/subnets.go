@@ -227,10 +227,15 @@ func (rack *rack) admitFrame(vni fabric.VNI, frame []byte) (isRouted, isAdmitted
 	return true, known.Network == network || known.Version == 0
 }
 
-// claimsGateway reports whether frame, from port, maps an address of the gateway to a MAC.
+// claimsGateway reports whether frame, from port, maps an address of the gateway to a MAC, or is a redirect in its name.
 func (rack *rack) claimsGateway(port *attachedPort, frame []byte) bool {
 	if len(rack.routing.subnets) == 0 {
 		return false
+	}
+	if router, isRedirect := packet.DecodeIPv4Redirect(frame); isRedirect {
+		// A routed one could have the address of another subnet's gateway.
+		subnet := rack.routing.subnets[port.key.VNI].Subnet
+		return subnet != nil && (subnet.IsGateway(router.Addr()) || packet.GetDestination(frame) == vrf.GatewayMAC)
 	}
 	claim := packet.DecodeIPClaim(frame)
 	if claim.Kind == packet.NoClaim || claim.Kind == packet.ClaimByDetection {

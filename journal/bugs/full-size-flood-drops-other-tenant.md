@@ -13,6 +13,8 @@ The driver now reads the buffer's usage during a backlog, and shedding also begi
 
 A plain eighth would also drop from a burst of 1 MB, such as the frames that a switch has held, and from the backlog of a pause.
 
+Later runs, on a busier host and after [a further fix](short-pause-drops-buffered-frames.md), lost up to 6.
+
 **Partly open.** The buffer still overflows when the switch waits about 7 ms for a core, which no rule of its own can prevent. That needs a socket per tenant, or a sender that is told to slow down. The script is listed as intermittent.
 
 Cost, with the fix of the reads, in two alternating runs: one TCP stream 5.8 and 6.4 Gbit/s against 5.5 and 6.5; a flood of small packets 0.97 and 1.09 of the kernel's rate, against 1.10 and 1.13.

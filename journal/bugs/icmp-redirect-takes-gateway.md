@@ -1,9 +1,6 @@
-# An ICMPv4 redirect in the gateway's name diverts another guest's packets
+# An ICMPv4 redirect in the gateway's name diverts a guest
 
-Found by a tester (a model). A guest without `--ips` sent one redirect from the gateway's IP to a Linux guest with default settings. All 20 of that guest's datagrams for another subnet then went to the sender (P3). 0.4 has it too. In IPv6 such a redirect counts as a claim of the gateway.
+Found by a tester (a model): a guest without `--ips` drew a neighbor's routed packets. Cause: [the decoder of claims](../claim-decoder.md) ignored IPv4.
 
-**Cause.** `DecodeIPClaim` finds no claim in an IPv4 packet, and only a port with `--ips` checks source IPs.
-
-Not fixed. docs/hosts.md defines `gateway_claim` for ARP and neighbor discovery only.
-
-Test: `isolation/icmp_redirect_takes_gateway`.
+Fix: a port drops a redirect whose source is its gateway, and any that it sends through the gateway, which could name that of another subnet.
+It is no `IPClaim`: it maps no IP to a MAC, and the redirects of a tenant's own routers would then wait for a switch's review. Test: `isolation/icmp_redirect_takes_gateway`.

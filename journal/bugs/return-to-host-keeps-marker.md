@@ -1,9 +1,5 @@
-# Without CAP_SYS_ADMIN, a returned interface stays closed to the host
+# `--return-to-host` leaves the tcx program
 
-Found by a tester (a model). A rack process had `CAP_NET_ADMIN` and `CAP_BPF`. `vm detach --return-to-host` succeeded, but the host answered none of 10 pings on that interface (H25). 0.4 answers all. The rendered unit has `CAP_SYS_ADMIN`, and is not affected.
+Found by a tester (a model) in [the fix for a firewall's reload](../fail-closed-interfaces.md#a-firewalls-reload). With `CAP_BPF` but without `CAP_SYS_ADMIN` the host stayed deaf on the interface.
 
-**Cause.** `ebpf.NewProgramFromID` needs `CAP_SYS_ADMIN`, and `visitMarkers` takes each of its errors for a detached program. So the process attaches `evpn_other_host`, and never finds it again.
-
-Not fixed.
-
-Test: `lifecycle/return_to_host_keeps_marker`.
+Cause: such a process may attach a program, but not open one by its ID, so it never found its own. Fix: it attaches none. Test: `lifecycle/return_to_host_keeps_marker`.

@@ -1,9 +1,6 @@
-# A switch drops a burst that its buffer has held through a pause
+# A short pause drops frames that the buffer has kept
 
-Found by a tester (a model). One guest sent a single burst of 4,854 datagrams during a pause of its switch. They filled 84% of the receive buffer, and the kernel dropped none. The switch then dropped 1,028 (P7). 0.4 forwards all.
+Found by a tester (a model) in [the fix for floods of full frames](full-size-flood-drops-other-tenant.md): 21% of a burst that had filled 85% of a paused switch's buffer.
 
-**Cause.** `usage.isQueueTooLong` drops from `maxBufferUsage` on without `minOverloadTime`, also if the buffer is already draining and has only one sender's frames.
-
-Not fixed. docs/guest-traffic.md states the threshold.
-
-Test: `forwarding/short_pause_drops_buffered_frames`.
+Cause: from three quarters, shedding skipped the 50 ms that let a node work off a pause. Fix: it skips them only if the oldest frame is under 8 ms old, which takes a flood.
+Tests: `forwarding/short_pause_drops_buffered_frames`, `shedding.TestPauseThatNearlyFillsTheBufferLosesNothing`.

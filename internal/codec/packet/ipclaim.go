@@ -101,3 +101,12 @@ func GetClaimedIP(frame []byte) fabric.IP {
 	}
 	return fabric.IP{}
 }
+
+// DecodeIPv4Redirect returns the source of an ICMPv4 redirect. That maps no IP to a MAC, but a host believes it if the source is its router.
+func DecodeIPv4Redirect(frame []byte) (router fabric.IP, isRedirect bool) {
+	if ip := getIPv4Packet(frame); ip != nil && ip[9] != protocolICMP {
+		return fabric.IP{}, false
+	}
+	sender, _ := DecodeSender(frame)
+	return sender.IP, sender.isIPv4Redirect && !sender.isOnVLAN
+}

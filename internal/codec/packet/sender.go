@@ -44,11 +44,11 @@ const (
 	protocolAuthentication, protocolMobility, protocolHIP, protocolShim6 = 51, 135, 139, 140
 	dhcpv6ClientPort, dhcpv6ServerPort                                   = 546, 547
 
-	icmpRouterAdvertisement          = 9
-	mldReport, mldDone, mldv2Report  = 131, 132, 143
-	routerSolicitation, ndRedirect   = 133, 137
-	routerSolicitationSize           = 8
-	ndRedirectSize, minTransportSize = 40, 4
+	icmpRedirect, icmpRouterAdvertisement = 5, 9
+	mldReport, mldDone, mldv2Report       = 131, 132, 143
+	routerSolicitation, ndRedirect        = 133, 137
+	routerSolicitationSize                = 8
+	ndRedirectSize, minTransportSize      = 40, 4
 )
 
 // Sender is what a frame states about its sender, besides its source MAC.
@@ -63,6 +63,8 @@ type Sender struct {
 	HasLinkMAC bool
 	// isOnVLAN means that a tag has a VLAN ID, unlike a priority tag.
 	isOnVLAN bool
+	// isIPv4Redirect marks an ICMPv4 redirect, which is MessageData.
+	isIPv4Redirect bool
 	// assertedIP is the IP whose entry in a receiver's neighbor cache the message may change, or the zero value. An invalid frame may have one.
 	assertedIP fabric.IP
 	// assertedMAC is that entry's new MAC, or zero if the message has none or several.
@@ -142,6 +144,8 @@ func (sender *Sender) decodeIPv4(ip []byte) (isValid bool) {
 		sender.classifyUDP(transport, dhcpClientPort, dhcpServerPort)
 	case transport[0] == icmpRouterAdvertisement:
 		sender.Message = MessageRouterAdvertisement
+	case transport[0] == icmpRedirect:
+		sender.isIPv4Redirect = true
 	}
 	return true
 }

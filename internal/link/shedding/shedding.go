@@ -22,8 +22,8 @@ const (
 	sharedLifetime = 10 * time.Second
 	// minOverloadTime lets a node work off the backlog of a pause, or of a burst, without a loss.
 	minOverloadTime = 50 * time.Millisecond
-	// Full frames fill the socket's buffer within those times, and the kernel then drops the frames of any sender. So maxBufferUsage replaces
-	// all of them. While another tenant segment has frames, maxSharedBufferUsage counts as late, which leaves room for a wait for a core.
+	// Full frames fill the socket's buffer within maxDelay, and the kernel then drops the frames of any sender. So maxBufferUsage counts as
+	// late too. While another tenant segment has frames, maxSharedBufferUsage does, which leaves room for a wait for a core.
 	maxBufferUsage, maxSharedBufferUsage = 0.75, 0.125
 	// The counts halve every decayInterval. So a tenant segment with fewer than 12,800 frames a second stays below minTenantCount.
 	decayInterval, minTenantCount = 10 * time.Millisecond, 256
@@ -74,8 +74,10 @@ func (counts *usage) decay(now fabric.Instant) {
 }
 
 func (counts *usage) isQueueTooLong(now fabric.Instant, delay time.Duration, bufferUsage float64) bool {
-	isLate := delay >= maxSoleDelay || now < counts.sharedUntil && delay >= maxDelay || now < counts.tenantsSharedUntil && bufferUsage >= maxSharedBufferUsage
-	return isLate && now.Sub(counts.lateSince) >= minOverloadTime || bufferUsage >= maxBufferUsage
+	isLate := delay >= maxSoleDelay || now < counts.sharedUntil && delay >= maxDelay
+	isFull := bufferUsage >= maxBufferUsage || now < counts.tenantsSharedUntil && bufferUsage >= maxSharedBufferUsage
+	// Only a flood fills the buffer within maxDelay, and it would overflow that long before minOverloadTime.
+	return (isLate || isFull) && now.Sub(counts.lateSince) >= minOverloadTime || bufferUsage >= maxBufferUsage && delay < maxDelay
 }
 
 // HandleDatagram implements node.Machine.

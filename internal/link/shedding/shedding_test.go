@@ -121,3 +121,10 @@ func TestRoutedFloodSparesOtherGuestsOfItsNetwork(t *testing.T) {
 		t.Errorf("%d of %d frames were forwarded", quiet.forwardedCount, quiet.sentCount)
 	}
 }
+
+func TestPauseThatNearlyFillsTheBufferLosesNothing(t *testing.T) {
+	steady := newSource(1, makeUDP(4), 20*time.Microsecond)
+	if simulateBuffer(90*time.Millisecond, 100*time.Millisecond, steady); steady.forwardedCount != steady.sentCount {
+		t.Errorf("%d of %d frames were forwarded", steady.forwardedCount, steady.sentCount)
+	}
+}

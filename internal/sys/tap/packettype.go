@@ -20,7 +20,11 @@ const (
 	tcxNext = -1
 )
 
+// loadMarkerProgram fails without CAP_SYS_ADMIN, because the process could then attach the program, but never find and remove it.
 var loadMarkerProgram = sync.OnceValues(func() (*ebpf.Program, error) {
+	if _, err := ebpf.ProgramGetNextID(0); errors.Is(err, unix.EPERM) {
+		return nil, err
+	}
 	return ebpf.NewProgram(&ebpf.ProgramSpec{Name: markerProgramName, Type: ebpf.SchedCLS, Instructions: asm.Instructions{
 		asm.Mov.Imm(asm.R2, unix.PACKET_OTHERHOST), asm.FnSkbChangeType.Call(), asm.Mov.Imm(asm.R0, tcxNext), asm.Return(),
 	}})
@@ -34,7 +38,7 @@ func visitMarkers(index int, visit func(program *ebpf.Program) error) error {
 		return err
 	}
 	for _, entry := range attached.Programs {
-		// A program that cannot be opened has just been detached.
+		// A program that cannot be opened has just been detached, unless the process lacks CAP_SYS_ADMIN.
 		if program, openErr := ebpf.NewProgramFromID(entry.ID); openErr == nil {
 			if info, infoErr := program.Info(); infoErr == nil && info.Name == markerProgramName {
 				err = errors.Join(err, visit(program))
@@ -63,7 +67,7 @@ func removeMarkers(index int) error {
 	})
 }
 
-// changeMarker calls addMarker or removeMarkers for the device's interface. That fails only without tcx, or if the interface is gone.
+// changeMarker calls addMarker or removeMarkers for the device's interface. That fails only without tcx or CAP_SYS_ADMIN, or if the interface is gone.
 func (device *Device) changeMarker(change func(index int) error) {
 	_, _ = openInNamespace(device.namespaceReference, func() (struct{}, error) {
 		if current, err := readIdentity(device.Identity.Index); err != nil || current != device.Identity {
