@@ -206,7 +206,7 @@
   file: internal/agent/saving.go
   old: "agent.store.Put(formatRecordKey(name), value)"
   new: "_ = value"
-  test: internal/lab/sim TestLifecycleModel
+  test: internal/agent TestStalledDiskDelaysNoGuestAndNoDeviceCheck
 
 # Replication, markers, the floor and the lease. The explorer must find a counterexample in the test explore.
 - name: round-awaits-no-reflector

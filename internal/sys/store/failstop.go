@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,6 +78,10 @@ func (disk *failStopFS) openForWrite(name string, open func() (vfs.File, error))
 }
 
 func (disk *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(disk.PathBase(name), pebbleMarkerPrefix) {
+		// Pebble syncs a new manifest's name only together with the marker that names it.
+		_ = disk.runWrite(func() error { return syncDirectory(disk.FS, disk.PathDir(name)) })
+	}
 	return disk.openForWrite(name, func() (vfs.File, error) { return disk.FS.Create(name, category) })
 }
 

@@ -266,3 +266,22 @@ func TestStoreOfLateMountIsNotReplaced(t *testing.T) {
 		expected.checkContents(t, readContents(t, directory, nil), expected.getBatchCount())
 	}
 }
+
+// A power loss may keep any subset of the directory's unsynced entries.
+func TestPowerLossWhileOpeningKeepsStore(t *testing.T) {
+	for writeCount := range int64(40) {
+		disk, options := newFaultyDisk()
+		expected := newModel(uint64(writeCount))
+		store, _ := openStore(t, modelDirectory, options)
+		expected.commitBatches(t, store, 1)
+		requireNoError(t, store.Close())
+		store, _ = openStore(t, modelDirectory, options)
+		disk.remainingWrites.Store(writeCount)
+		// The commit fails unless writeCount covers it.
+		_, _ = store.commitAndWait(expected.generateBatch()), store.Close()
+		for range 20 {
+			crashed := disk.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: expected.random})
+			expected.checkContents(t, readContents(t, modelDirectory, crashed), 1)
+		}
+	}
+}
