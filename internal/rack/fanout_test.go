@@ -51,9 +51,13 @@ func TestGuestGetsNoBroadcastFromBeforeItsArrival(t *testing.T) {
 		"prepared": {Arrival{VM: vm, State: api.VMInactive}, 2},
 		"moved":    {Arrival{VM: vm, IsMigration: true}, 2},
 		"booted":   {Arrival{VM: vm}, 2},
-		"restored": {Arrival{VM: vm, IsRestored: true}, 3},
+		"crashed":  {Arrival{VM: vm, IsRestored: true}, 2},
+		"resumed":  {Arrival{VM: vm, IsRestored: true}, 3},
 	} {
 		f, port := newPortFixture(t, test.arrival)
+		if name == "resumed" {
+			f.host.ResumeHandover(f.Now, Handover{ExportedAt: f.Now, Racks: []RackHandover{{ID: testRack}}})
+		}
 		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindHoldover, ReceivedAt: racktest.WallClock})
 		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 		f.RunFor(time.Second)

@@ -150,7 +150,7 @@ func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, in
 		bridge.host.prober.yieldVirtualMAC(now, rack, vni, frame)
 	}
 	delivery := Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame}
-	delivery.age = packet.SendTime(input.LastSeen.SeenAt).GetAge(rack.holdover.Read(now))
+	delivery.age = rack.getFrameAge(now, link, packet.SendTime(input.LastSeen.SeenAt))
 	if isRouted || !packet.IsProbe(frame) {
 		bridge.deliverFrame(now, rack, delivery, input.CopyID)
 		return
@@ -162,6 +162,19 @@ func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, in
 		bridge.host.prober.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
 	}
 	bridge.host.receive(now, delivery)
+}
+
+// unknownFrameAge exceeds any age that a packet.SendTime can express.
+const unknownFrameAge = time.Minute
+
+// getFrameAge returns how long ago a frame from link was sent. A restarted process has no fabric time, but a frame from a link
+// that is not up yet was sent to its predecessor, and may have waited in the switch for any time.
+func (rack *rack) getFrameAge(now fabric.Instant, link *link, sent packet.SendTime) time.Duration {
+	fabricTime := rack.holdover.Read(now)
+	if sent != 0 && fabricTime == 0 && !link.session.IsUp() {
+		return unknownFrameAge
+	}
+	return sent.GetAge(fabricTime)
 }
 
 // findTarget returns the VM that takes a unicast frame, and Delivery.IsTaken.

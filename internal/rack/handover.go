@@ -1,7 +1,6 @@
 package rack
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -120,12 +119,16 @@ func (rack *rack) exportQueuedFrames(now fabric.Instant) (ports []portHandover) 
 
 // resumeQueuedFrames sends nothing, because the links may not have their keys yet.
 func (bridge *bridge) resumeQueuedFrames(rack *rack, ports []portHandover) {
+	// The earlier process has exported each recent arrival, so the broadcasts that have waited for this one are no duplicates.
+	for _, port := range rack.ports.byKey {
+		port.migratedAt = 0
+	}
 	for _, exported := range ports {
 		port := rack.ports.byKey[exported.Key]
 		if port == nil {
 			continue
 		}
-		port.migratedAt = cmp.Or(exported.MigratedAt, port.migratedAt)
+		port.migratedAt = exported.MigratedAt
 		for _, queued := range exported.Egress {
 			bridge.shaper.enqueueFrame(rack.id, port, queued)
 		}

@@ -45,7 +45,7 @@ type attachedPort struct {
 	// probeTargets is that of VMStatus. It last changed at probeTargetChangedAt.
 	probeTargets         []api.ProbeTarget
 	probeTargetChangedAt fabric.Instant
-	// migratedAt is when the guest was attached or last came from another rack. It is zero for a port of an earlier process.
+	// migratedAt is when the guest was attached or last came from another rack. After a crash it is the time of the restoration.
 	migratedAt fabric.Instant
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt  fabric.Instant

@@ -9,7 +9,7 @@ from harness.guests import Guest, receive_all
 FRAME_COUNT = 20
 
 
-def check_queued_broadcasts(fabric, is_control, stop_seconds, bfd_interval):
+def check_queued_broadcasts(fabric, is_control, stop_seconds, bfd_interval, should_crash=False):
     """The destination's switches stay stopped for stop_seconds after the migration. bfd_interval must keep BFD from failing meanwhile."""
     fabric.build_configs({1: [1, 2], 2: [3, 4], 3: [5, 6]}, switch_settings={"bfd_interval": bfd_interval})
     for rack in 1, 2, 3:
@@ -35,6 +35,9 @@ def check_queued_broadcasts(fabric, is_control, stop_seconds, bfd_interval):
         signal_switches(signal.SIGCONT)
     received = receive_all(receivers[0], 0.2)
     fabric.call_vm(2, "activate", source.mac)
+    if should_crash:
+        fabric.stop_node("rack-2")
+        fabric.start_node("rack-2")
     time.sleep(stop_seconds)
     signal_switches(signal.SIGCONT)
     received += receive_all(receivers[1], 1)
