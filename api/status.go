@@ -20,9 +20,6 @@ const (
 	RoleRack      Role = "rack"
 )
 
-// FeatureLevel is Status.FeatureLevel in this build. The command line of 0.3 takes a node with a lower one for 0.2.
-const FeatureLevel = 1
-
 // Status is the state of one process.
 type Status struct {
 	Role Role `json:"role"`
@@ -32,9 +29,8 @@ type Status struct {
 	RouterID fabric.RouterID `json:"router_id,omitzero"`
 	Site     fabric.SiteID   `json:"site"`
 	Version  string          `json:"version"`
-	// SessionVersion and FeatureLevel are those of the node's build.
+	// SessionVersion is that of the node's build.
 	SessionVersion SessionVersion `json:"session_version,omitzero"`
-	FeatureLevel   int            `json:"feature_level"`
 	PID            int            `json:"pid"`
 	UptimeSeconds  float64        `json:"uptime_s"`
 	GoroutineCount int            `json:"goroutines"`

@@ -62,12 +62,9 @@ func TestWaitUntilDurableOutlastsOneWaitCall(t *testing.T) {
 	}
 }
 
-func TestListPortsFallsBackToListVMs(t *testing.T) {
+func TestFindVMNeedsWholeName(t *testing.T) {
 	node := startMockNode(t)
 	handleConstant(node, api.ListVMs, []api.VMStatus{{VM: testVM}}, nil)
-	if list, err := node.client.ListPorts(t.Context(), api.VMFilter{}); err != nil || len(list) != 1 {
-		t.Errorf("the list is %v with the error %v, expected one VM", list, err)
-	}
 	if found, err := node.client.FindVM(t.Context(), api.VMName{Rack: testVM.Rack, VNI: testVM.VNI}); found != nil || err != nil {
 		t.Errorf("a name without a MAC finds %v with the error %v, expected nothing", found, err)
 	}

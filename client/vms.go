@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"bilvane.example/evpn/api"
 )
@@ -22,13 +21,9 @@ func (client *Client) ListVMs(ctx context.Context, filter api.VMFilter) ([]api.V
 	return api.ListVMs.Call(ctx, client, filter)
 }
 
-// ListPorts is ListVMs with the carrier and the counters of each port. A rack process of 0.3, which an upgrade restarts last, has none.
+// ListPorts is ListVMs with the carrier and the counters of each port.
 func (client *Client) ListPorts(ctx context.Context, filter api.VMFilter) ([]api.VMStatus, error) {
-	list, err := api.ListPorts.Call(ctx, client, filter)
-	if errors.Is(err, ErrUnsupported) {
-		return client.ListVMs(ctx, filter)
-	}
-	return list, err
+	return api.ListPorts.Call(ctx, client, filter)
 }
 
 // FindVM returns nil if the rack does not host the VM.

@@ -67,7 +67,7 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 			return status, err
 		}
 		status.Role, status.Name, status.Version, status.PID = process.role, process.name, release.GetVersion(), os.Getpid()
-		status.SessionVersion, status.FeatureLevel = admin.CurrentSessionVersion, api.FeatureLevel
+		status.SessionVersion = admin.CurrentSessionVersion
 		status.RouterID, status.Site = process.router.RouterID, process.router.Site
 		status.UptimeSeconds = driver.Now().Sub(process.startedAt).Round(time.Millisecond).Seconds()
 		if process.credentials != nil {

@@ -2,7 +2,6 @@ package operatorcmd
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"bilvane.example/evpn/api"
@@ -16,10 +15,6 @@ const routeTypePrefix = 5
 // listPrefixRoutes returns the routes of the networks that match filter, as type 5 routes.
 func listPrefixRoutes(ctx context.Context, nodeClient *client.Client, filter api.AddressFilter, network string) (entries []routeEntry, err error) {
 	routes, err := api.ListRoutes.Call(ctx, nodeClient, api.RouteFilter{NetworkFilter: api.NetworkFilter{Network: network, VNI: filter.VNI, Limit: filter.Limit}, Rack: filter.Rack})
-	if errors.Is(err, client.ErrUnsupported) {
-		// A node of 0.3 has no networks.
-		return nil, nil
-	}
 	for _, route := range routes {
 		entry := routeEntry{Type: routeTypePrefix, Network: fmt.Sprintf("[5]:[0]:[%d]:[%v]", route.Prefix.Bits(), route.Prefix.Addr()), VNI: route.VNI, Route: &route}
 		if route.Type == api.RouteExternal {

@@ -47,6 +47,8 @@ func (f *Fabric) addNodeWithRecords(t *testing.T, name string, role api.Role, re
 		// Without a majority the source is the largest table, and not the first node to answer.
 		return api.Status{IsServing: true, AddressCount: len(records), Reasons: lostSessions}, nil
 	})
+	handleConstant(server, api.ListNetworks, nil)
+	handleConstant(server, api.ListRoutes, nil)
 	admin.Handle(server, api.ListBindings, func(_ context.Context, filter api.AddressFilter) ([]fabric.Binding, error) {
 		return listBindings(filter), nil
 	})

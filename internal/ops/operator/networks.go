@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"net/netip"
 	"slices"
 
@@ -10,15 +9,6 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/client"
 )
-
-// askAboutNetworks is AskNode for a query that a node of 0.3 lacks. That has no networks.
-func askAboutNetworks[Result any](ctx context.Context, f *Fabric, source *Node, query Query[Result]) (Result, error) {
-	result, err := AskNode(ctx, f, source, query)
-	if errors.Is(err, client.ErrUnsupported) {
-		err = nil
-	}
-	return result, err
-}
 
 // Membership is the network of a tenant segment.
 type Membership struct {
@@ -32,7 +22,7 @@ func (membership *Membership) containsIP(ip fabric.IP) bool {
 
 // findMembership returns nil unless some network has the subnet vni.
 func (f *Fabric) findMembership(ctx context.Context, source *Node, vni fabric.VNI) (*Membership, error) {
-	networks, err := askAboutNetworks(ctx, f, source, client.Bind(api.ListNetworks, api.NetworkFilter{VNI: vni}))
+	networks, err := AskNode(ctx, f, source, client.Bind(api.ListNetworks, api.NetworkFilter{VNI: vni}))
 	for _, network := range networks {
 		if index := slices.IndexFunc(network.Subnets, func(subnet api.SubnetStatus) bool { return subnet.VNI == vni }); index >= 0 {
 			return &Membership{network.Name, network.Subnets[index]}, nil
@@ -61,7 +51,7 @@ const maxRoutingWitnesses = 4
 // listUsedRoutes returns the routes of source for filter, which has an IP. If one is in doubt, it returns those of a switch.
 func (f *Fabric) listUsedRoutes(ctx context.Context, source *Node, filter api.RouteFilter) ([]api.Route, error) {
 	query := client.Bind(api.ListRoutes, filter)
-	routes, err := askAboutNetworks(ctx, f, source, query)
+	routes, err := AskNode(ctx, f, source, query)
 	if !slices.ContainsFunc(routes, func(route api.Route) bool { return route.IsUnheard }) {
 		return routes, err
 	}
