@@ -75,9 +75,13 @@ func (counts *usage) decay(now fabric.Instant) {
 
 func (counts *usage) isQueueTooLong(now fabric.Instant, delay time.Duration, bufferUsage float64) bool {
 	isLate := delay >= maxSoleDelay || now < counts.sharedUntil && delay >= maxDelay
-	isFull := bufferUsage >= maxBufferUsage || now < counts.tenantsSharedUntil && bufferUsage >= maxSharedBufferUsage
-	// Only a flood fills the buffer within maxDelay, and it would overflow that long before minOverloadTime.
-	return (isLate || isFull) && now.Sub(counts.lateSince) >= minOverloadTime || bufferUsage >= maxBufferUsage && delay < maxDelay
+	hasOtherTenant := now < counts.tenantsSharedUntil
+	if hasOtherTenant && bufferUsage >= maxBufferUsage && delay < maxDelay {
+		// At this rate the buffer would overflow long before minOverloadTime.
+		return true
+	}
+	isFull := bufferUsage >= maxBufferUsage || hasOtherTenant && bufferUsage >= maxSharedBufferUsage
+	return (isLate || isFull) && now.Sub(counts.lateSince) >= minOverloadTime
 }
 
 // HandleDatagram implements node.Machine.
