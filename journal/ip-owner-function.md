@@ -75,4 +75,11 @@ and in 6 and 7 of 10 seeds of the two saved scenarios `reused-ips-*`. The first 
 | The new owner's claim had expired while the former one could not be verified, so the binding stayed, and the first routed packet followed it | between two live claims, packets wait for the search |
 | On demand, a new address in the switch's own rack did not fetch the binding of its IP, so nothing replaced that | it looks the IP up: one more key per creation in a partial table |
 | A routed query made a switch join a subnet that it should have had | `returning_tenant_lacks_other_subnets`, which a tester (a model) found at the same time |
-| The checker missed a correction in the owner's own rack, expected routing after the loss of every copy of the networks, and took a VM's own broadcast, delayed by a partition, for an announcement | these were its mistakes |
+| The checker missed a correction in the owner's own rack, and took a VM's own broadcast, delayed by a partition, for an announcement | these were its mistakes. The second is now counted as `announcement_delayed_by_fault`, and needs a fault |
+
+With `--ip-reuse --routing` at 047acc49, when the checker still excused that second without a fault:
+
+| seeds | `wrong_owners` | other failures |
+|---|---|---|
+| 10,000 from 49000000 | 0 | none |
+| 10,000 from 49100000, `--focus on_demand` | 0 | 186 with missed deadlines only (0.4 has that rate: 6 and 6 of 500 seeds). In 49102235 a deleted unmanaged VM never aged out; not traced |

@@ -65,9 +65,12 @@ func TestCachedFlowToDeadRackStartsSearch(t *testing.T) {
 	f.writeHost(getSubnetVNI(red, 1), hostMAC, remoteRack, "10.0.1.5")
 	f.requireHost("10.0.1.5", hostMAC)
 	f.Paths.ApplyAttachment(f.now, &fabric.Attachment{Rack: remoteRack, Switch: remoteSwitch.RouterID, Sequence: 2, Endpoint: remoteSwitch.Address, State: fabric.LinkDown})
+	f.routePacket(red, "10.0.1.5")
+	if count := len(f.pending.searches); count != 1 {
+		t.Fatalf("%d searches run after the first packet, expected 1", count)
+	}
 	for range 100 {
-		// Another change of the table neither ends the search nor repeats its probe.
-		f.routePacket(red, "10.0.1.5")
+		// The broadcast follows the probes of the owner without a further packet. A change of the table neither ends the search nor repeats it.
 		f.runFor(10 * time.Millisecond)
 		f.writeHost(getSubnetVNI(red, 1), otherMAC, remoteRack)
 	}

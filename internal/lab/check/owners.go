@@ -93,16 +93,20 @@ func (c *routerCheck) checkIPOwners() {
 		}
 		for _, result := range query.results {
 			named, _ := c.findVM(result.Key)
-			inFlight := interval{query.Time, result.Time + 1}
-			if query.isAnnouncement() {
-				// It may be a broadcast of the VM itself, which has waited for a path.
-				inFlight.start = inFlight.start.Add(-broadcastDeadline)
+			hasOwned := func(span interval) bool {
+				return slices.ContainsFunc(tenures, func(other tenure) bool { return other.vm == named && other.overlaps(span) })
 			}
-			mayOwn := slices.ContainsFunc(tenures, func(other tenure) bool { return other.vm == named && other.overlaps(inFlight) })
-			if !mayOwn && c.mustKnowOwner(query, &result, owner) {
-				c.addViolation(report.WrongOwners, location, "%s %v for %v in rack %d, but %v has had it for %v",
-					describeIPResult(&result), result.Key.MAC, ip, result.Rack, c.oracle.VMs[owner.vm].Key, query.Time.Sub(owner.start))
+			if hasOwned(interval{query.Time, result.Time + 1}) || !c.mustKnowOwner(query, &result, owner) {
+				continue
 			}
+			// An announcement may be a broadcast of the VM itself, which has waited for a path.
+			if wait := (interval{query.Time.Add(-broadcastDeadline), query.Time}); query.isAnnouncement() && hasOwned(wait) &&
+				slices.ContainsFunc(c.faults, func(current *fault) bool { return current.possible.overlaps(wait) }) {
+				c.exempted[exemptAnnouncementDelayed]++
+				continue
+			}
+			c.addViolation(report.WrongOwners, location, "%s %v for %v in rack %d, but %v has had it for %v",
+				describeIPResult(&result), result.Key.MAC, ip, result.Rack, c.oracle.VMs[owner.vm].Key, query.Time.Sub(owner.start))
 		}
 	}
 }

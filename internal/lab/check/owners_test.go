@@ -42,8 +42,13 @@ var ownerCases = []violationCase{
 	}},
 	{"announcement of the former owner is the last", report.WrongOwners, "", func(s *script, isBroken bool) {
 		s.reuseIP(1010)
-		s.addIPRecord(1911, history.KindIPOwner, history.FlagAnnouncement, choose(isBroken, managedVM, vmInRack2))
-		s.addIPRecord(1912, history.KindIPOwner, history.FlagAnnouncement, choose(isBroken, vmInRack2, managedVM))
+		s.addIPRecord(1511, history.KindIPOwner, history.FlagAnnouncement, choose(isBroken, managedVM, vmInRack2))
+		s.addIPRecord(1512, history.KindIPOwner, history.FlagAnnouncement, choose(isBroken, vmInRack2, managedVM))
+	}},
+	{"announcement of the former owner arrives late without a fault", report.WrongOwners, exemptAnnouncementDelayed, func(s *script, isBroken bool) {
+		s.reuseIP(1010)
+		s.partition(choose[milliseconds](isBroken, 300, 800), choose[milliseconds](isBroken, 400, 900), "data", list(switch3), nil)
+		s.addIPRecord(1511, history.KindIPOwner, history.FlagAnnouncement, vmInRack2)
 	}},
 	{"owner is not found after settling", report.WrongOwners, "", func(s *script, isBroken bool) {
 		s.reuseIP(1010)
