@@ -27,6 +27,7 @@ an empty one, a backup, or its first start in 0.5.
 ## What it does not cover
 
 - A network or subnet without a port in any rack is lost, and nobody reports it. If it is created again, a late restore still gives a conflict, which is reported.
+- A VM without a device has no port, so neither the lab nor the simulator exercises the recovery. I first deleted the checker's exemption for lost networks, and seed 47302028 with `--ip-reuse --routing --focus on_demand` failed. It is back, for kills that coincide.
 - After that hour, or with a conflict, the switch has the reason `subnet_lost` until the subnet is added again. It waits until the version is 5 s old, because a rack usually learns a new subnet before its second switch.
 - A rack process that was stopped throughout a removal, and still has a port in that subnet, revives it after the loss of all tombstones, as a backup would.
 

@@ -89,6 +89,10 @@ func (c *routerCheck) checkIPOwners() {
 		ownerRack := c.vms[owner.vm].getRackAt(query.Time)
 		// An emulated VM's request reaches no VM of its own rack.
 		if query.Time >= c.run.SettledAt && len(query.results) == 0 && (query.Flag == history.FlagRouted || ownerRack != query.Rack) && !c.racks[ownerRack].isMissing {
+			if query.Flag == history.FlagRouted && c.mayHaveLostNetworks() {
+				c.exempted[exemptionCopiesLost]++
+				continue
+			}
 			c.addViolation(report.WrongOwners, location, "found no owner of %v for rack %d after settling, expected %v", ip, query.Rack, c.oracle.VMs[owner.vm].Key)
 		}
 		for _, result := range query.results {
@@ -109,6 +113,19 @@ func (c *routerCheck) checkIPOwners() {
 				describeIPResult(&result), result.Key.MAC, ip, result.Rack, c.oracle.VMs[owner.vm].Key, query.Time.Sub(owner.start))
 		}
 	}
+}
+
+// mayHaveLostNetworks reports whether every router was killed at about one time, and each reflector lost its disk in that.
+// A rack keeps the networks of its ports only, and a lab's VMs have none.
+func (c *checker) mayHaveLostNetworks() bool {
+	return slices.ContainsFunc(c.faults, func(last *fault) bool {
+		return !slices.ContainsFunc(c.routers, func(r *router) bool {
+			return !slices.ContainsFunc(c.faults, func(current *fault) bool {
+				isLoss := current.Action == history.ActionKill && current.isTarget[r.index] && (!r.isReflector || current.Disk == "empty" || current.Disk == "corrupt")
+				return isLoss && current.possible.extend(faultAftermath).contains(last.possible.start)
+			})
+		})
+	})
 }
 
 func describeIPResult(result *history.Record) string {
