@@ -232,12 +232,9 @@ func (migration Migration) Cancel(ctx context.Context) (api.VM, error) {
 	var detachErr error
 	if !migration.isWithinRack() {
 		// After Finish, the destination has the only port.
-		source, err := migration.Source.FindVM(ctx, migration.VM)
-		if err == nil && source == nil {
-			return api.VM{}, migration.newUnknownVMError()
-		} else if err != nil {
+		if source, err := migration.Source.FindVM(ctx, migration.VM); source == nil {
 			if port, _ := migration.Destination.FindVM(ctx, migration.getTargetName()); port == nil || port.State.IsActive() {
-				return api.VM{}, err
+				return api.VM{}, cmp.Or(err, migration.newUnknownVMError())
 			}
 		}
 		// A silent destination must leave time for the source.

@@ -88,6 +88,9 @@ func TestCancelActivatesSourceIfDestinationDoesNotRespond(t *testing.T) {
 func TestCancelAfterFinishKeepsDestination(t *testing.T) {
 	source, destination := startMockNode(t), startMockNode(t)
 	handleConstant(source, api.ListVMs, nil, nil)
+	finished := testVM
+	finished.Rack = 2
+	handleConstant(destination, api.ListVMs, []api.VMStatus{{VM: finished, State: api.VMDurable}}, nil)
 	migration := Migration{VM: testVM.GetName(), Source: source.client, TargetRack: 2, Destination: destination.client}
 	if _, err := migration.Cancel(t.Context()); api.GetErrorCode(err) != api.CodeNotFound || hasReceived(destination, api.DetachVM) {
 		t.Errorf("the error is %v, expected %s and no detach", err, api.CodeNotFound)

@@ -33,7 +33,7 @@ The field is an addition, so each earlier record opens unchanged.
 
 ## What remains
 
-- If a partition hides the destination's announcement, and the VM is then detached only at the destination, the source takes it back. A detach in both racks is final.
+- A partition may hide the destination's announcement. [The device](bugs/detach-at-cut-off-destination-is-undone.md) then shows a detach there, except for a `--tap` VM within 4 s of `begin` or of the source's start, and one without a device. The source takes those back. A detach in both racks is final.
 - An unmanaged VM without a device still waits for a repetition or a detach. Nothing would make it yield to a late attach.
 - A destination that announces the VM and then removes it as refused leaves it to the caller's abort.
 

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/sys/tap"
 )
@@ -21,6 +22,8 @@ const (
 	// maxUnverifiedOfferAge bounds the offers whose VM returns although the table does not have it here. The destination of an
 	// older one may have deleted the VM.
 	maxUnverifiedOfferAge = 10 * time.Second
+	// maxAttachDuration exceeds the time for which an attach that fails has the device.
+	maxAttachDuration = vmstore.Timeout + reviewInterval
 	// offerRetention is how long a caller can still commit or abort a migration that has been decided without it.
 	offerRetention = time.Minute
 )
@@ -30,6 +33,8 @@ type openMigration struct {
 	// Offer is the response of api.BeginMigration, and OfferedAt the time of the last such call.
 	Offer     *api.VM   `json:"offer,omitempty"`
 	OfferedAt time.Time `json:"offered_at,omitzero"`
+	// IsInterfaceUp means that the VM has left with an interface that was up. A detach at the destination sets that down.
+	IsInterfaceUp bool `json:"interface_up,omitempty"`
 }
 
 // getOpenMigration returns that of a VM which has left, or has returned without an abort.
@@ -81,8 +86,8 @@ type migrationOwner struct {
 	*Agent
 	name api.VMName
 	open openMigration
-	// hasFailedToReturn means that the destination may have had the device.
-	hasFailedToReturn bool
+	// firstBusyAt and lastBusyAt are the first and the last attempt to return the VM that has failed, or zero.
+	firstBusyAt, lastBusyAt time.Time
 }
 
 func (agent *Agent) ownMigration(name api.VMName, open openMigration) {
@@ -109,18 +114,30 @@ func (owner *migrationOwner) reviewMigration() {
 func (owner *migrationOwner) reviewOffer(snapshot *vmSnapshot) {
 	last, record, age := &snapshot.detached.Last, owner.queryLocation(owner.name), time.Since(owner.open.OfferedAt)
 	switch {
-	case last.State == api.VMSuperseded && hasDevice(&last.VM) && age < maxUnverifiedOfferAge:
+	case last.State == api.VMSuperseded && hasDevice(&last.VM) && age < maxUnverifiedOfferAge && !owner.hasDestinationHosted(last):
 		// The address was elsewhere before, so only the device decides. The port returns without a claim.
 		owner.returnVM(last)
 	case last.isSupersededBy(record):
 		if record.IsWithdrawn || age > offerRetention {
 			owner.logSaveError(owner.name, owner.forgetOffer(snapshot))
 		}
+	case owner.hasDestinationHosted(last):
 	case !hasDevice(&last.VM) && !last.IsManaged:
 		// Nothing would make this VM yield to an attach that is still on its way.
-	case record != nil && record.Sequence != 0 && !record.IsElsewhere, age < maxUnverifiedOfferAge && (record != nil || !owner.hasFailedToReturn):
+	case record != nil && record.Sequence != 0 && !record.IsElsewhere, age < maxUnverifiedOfferAge && (record != nil || owner.firstBusyAt.IsZero()):
 		owner.returnVM(last)
 	}
+}
+
+// hasDestinationHosted reports whether the device shows an attach that has succeeded, which a partition may hide from the table.
+func (owner *migrationOwner) hasDestinationHosted(last *savedVM) bool {
+	return owner.lastBusyAt.Sub(owner.firstBusyAt) > maxAttachDuration || owner.open.IsInterfaceUp && owner.isInterfaceDisabled(last)
+}
+
+// isInterfaceDisabled is false for a device that is gone.
+func (agent *Agent) isInterfaceDisabled(saved *savedVM) bool {
+	description, _ := agent.devices.Inspect(getLocation(&saved.VM))
+	return description.IsDisabled
 }
 
 // returnVM keeps the VM's old number, so a destination that announces it later wins.
@@ -136,10 +153,10 @@ func (owner *migrationOwner) returnVM(last *savedVM) {
 	attributes := []any{"rack", owner.name.Rack, "vni", owner.name.VNI, "mac", owner.name.MAC, "to_rack", owner.open.Offer.Rack}
 	if err == nil {
 		owner.logger.Warn("a migration was neither committed nor aborted; its VM has returned", attributes...)
-	} else if !owner.hasFailedToReturn {
+	} else if owner.lastBusyAt = time.Now(); owner.firstBusyAt.IsZero() {
+		owner.firstBusyAt = owner.lastBusyAt
 		owner.logger.Warn("a migration was neither committed nor aborted, and its VM cannot return yet", append(attributes, "error", err)...)
 	}
-	owner.hasFailedToReturn = err != nil
 }
 
 // returnFailedVM hosts a VM whose device is gone, as a restart does.

@@ -1,9 +1,8 @@
-# A VM that was detached at a cut-off destination returns at the source
+# A detach at a cut-off destination is undone
 
-Found by a tester (a model). A migration's caller ended after the attach at the destination, whose switch had no reflector. Only the destination listed the VM. After a successful `vm detach` there, the source set the interface up and hosted the VM again. It stayed `durable` and reachable after the heal, managed or not (H13, H20). 0.4 keeps it deleted.
+Found by a tester (a model).
 
-**Cause.** `migrationOwner.reviewOffer` returns the VM at any age of the offer while the table names the source, also with `hasFailedToReturn`. The destination's deletion of a managed VM does not remove it after the heal.
-
-Not fixed. [The decision](../open-migrations.md#what-remains) accepts this, and docs/hosts.md says to delete a migrating VM in both racks. docs/known-issues.md lacks it.
-
-Test: `clients/detach_at_cut_off_destination_is_undone`.
+- **Symptom:** The caller ended after the attach at a destination without a reflector. The VM was detached there 5 s later, and the source took it back.
+- **Cause:** A regression of [the repeated return](../open-migrations.md): the table still named the source, and the device was free.
+- **Fix:** The source also reads the device. It does not take back an interface that has been set down since `begin`, as a detach does, nor a device that has been busy for longer than a failing attach holds it. Requiring the descriptor that a failed attach hands back was rejected: a crash loses that, and the guest would end in no rack.
+- **Tests:** `test/bugs/clients/detach_at_cut_off_destination_is_undone.py`.

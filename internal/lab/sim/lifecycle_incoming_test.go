@@ -23,8 +23,7 @@ func TestIncomingPortTakesSettingsAndSilentGuestAndEndsWithDevice(t *testing.T) 
 		for index := range api.MaxPrefixes {
 			m.vm.Prefixes = append(m.vm.Prefixes, netip.PrefixFrom(netip.AddrFrom4([4]byte{172, 16, byte(index >> 8), byte(index)}), 32))
 		}
-		source := m.createDevice("source")
-		m.createDevice("destination")
+		source, destination := m.createDevice("source"), m.createDevice("destination")
 		m.guestDevice = source
 		_, err := callRack(m, rackA, (*agent.Agent).AttachVM, m.vm)
 		m.requireNoError(err)
@@ -51,6 +50,12 @@ func TestIncomingPortTakesSettingsAndSilentGuestAndEndsWithDevice(t *testing.T) 
 		m.runGuest(convergenceDeadline)
 		if _, err := m.findHost(rackA).GetVM(rackA, m.vm.GetName().GetKey()); err == nil || m.getLocation() != m.target {
 			t.Errorf("the address is in rack %d, and the source's port has the error %v; expected rack %d and no such port", m.getLocation(), err, m.target)
+		}
+		// The guest, which only answers probes, stays durable at the destination.
+		m.guestDevice, m.nextGuestFrameAt = destination, fabric.Never
+		m.runGuest(convergenceDeadline)
+		if status, _ := m.findHost(m.target).GetVM(m.target, m.vm.GetName().GetKey()); status.State != api.VMDurable || !destination.IsWatched() {
+			t.Errorf("the destination's port is %q, expected a durable one that has its device", status.State)
 		}
 	})
 }
