@@ -58,3 +58,8 @@ A redirected frame may take no further tunnel, so the sibling dropped it, althou
 
 That second run had 4 `packet_losses` of another kind: an ARP request had no reply. The guest stopped 2 to 31 ms after each.
 A switch writes its reply straight to the link (`learning/resolve.go`), without a copy, so a stopped port drops it. The guest's next request is answered. It is open, and `lifecycle/paused_guest_loses_arp_reply_of_switch` shows it.
+
+## Reruns with 0.5
+
+Five runs of `--seed 9511 --routing` and one of `--seed 9531 --routing --lookups --watch --sealing` had the other options at their defaults, and 4 cores of a busy host. Those whose idle cores were noted had 0.6 to 0.7 at the median.
+9531 and three of 9511 had no violation. One had a `wrong_states`, whose record was not kept. One had a `packet_losses`: a packet sent 31 ms before its unmanaged destination moved, with 94 runnable threads. Neither was traced.

@@ -40,6 +40,6 @@ The field is an addition, so each earlier record opens unchanged.
 ## Measurements
 
 `TestInterruptedMigrationModel` kills the caller after 0 to 5 calls of a move, a live migration or one within a rack. Before each call a disk may fail or a process restart.
-The code of 0.4 fails 34 of the seeds 1 to 1,000. This code passes those, and the 10,000 from 48,000,001.
+The code of 0.4 fails 34 of the seeds 1 to 1,000. This code passes those, and the 10,000 from 48,600,001. The model has no partition, and did not find the detach at a cut-off destination.
 
 **Cost:** nothing for a migration that its caller ends. A return waits for one round trip to a switch, or 400 ms without one.
