@@ -82,4 +82,7 @@ With `--ip-reuse --routing` at 047acc49, when the checker still excused that sec
 | seeds | `wrong_owners` | other failures |
 |---|---|---|
 | 10,000 from 49000000 | 0 | none |
-| 10,000 from 49100000, `--focus on_demand` | 0 | 186 with missed deadlines only (0.4 has that rate: 6 and 6 of 500 seeds). In 49102235 a deleted unmanaged VM never aged out; not traced |
+| 10,000 from 49100000, `--focus on_demand` | 0 | 186 with missed deadlines only (0.4 has that rate: 6 and 6 of 500 seeds). In 49102235 a deleted unmanaged VM never aged out |
+
+That seed is no matter of IPs. Its advertisement started in a whole table, and was acknowledged after the table had become partial. It then waited for its lookup, but only tasks that *started* unresolved were resumed,
+and an address with a task is not aged. The acknowledgement now registers the task (`table-reduced-during-advertisement.yaml`).

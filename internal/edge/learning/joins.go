@@ -22,6 +22,7 @@ type JoinTasks struct {
 // addJoinTask makes added wait for the record of its address.
 func (joins *JoinTasks) addJoinTask(added *task) {
 	joins.learner.tenants.RequireAddress(added.segment, added.MAC)
+	added.isJoinTask = true
 	tasks := joins.joinTasks[added.VNI]
 	if len(tasks) > 2*int(added.segment.TaskCount) {
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return !joins.learner.isCurrent(t) })
@@ -69,7 +70,7 @@ func (joins *JoinTasks) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segm
 	tasks := joins.joinTasks[tenant.VNI()]
 	joins.forgetJoinTasks(tenant.VNI())
 	for _, t := range tasks {
-		if tenant.IsResolved(t.MAC) {
+		if t.isJoinTask = false; tenant.IsResolved(t.MAC) {
 			joins.resumeJoinTask(now, t)
 		} else if learner.isCurrent(t) {
 			joins.addJoinTask(t)

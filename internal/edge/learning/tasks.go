@@ -67,6 +67,8 @@ type task struct {
 	announcement uint32
 	// isAcknowledged means that the advertisement waits only for the join, whose table tells whether it has won.
 	isAcknowledged bool
+	// isJoinTask means that JoinTasks lists the task.
+	isJoinTask bool
 	// isAccepted means that the rack has been sent its ack, and has not announced the VM again.
 	isAccepted bool
 	// isAwaitingIP means that the task has no IP to probe.
