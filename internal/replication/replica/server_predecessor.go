@@ -53,7 +53,9 @@ func (s *Server) RecordPredecessor(adjacency *wire.Adjacency) {
 }
 
 // AwaitsSwitches is wire.Adjacency.AwaitsSwitches.
-func (s *Server) AwaitsSwitches() bool { return s.retention.awaitsSwitches || s.retention.awaitsOrphans }
+func (s *Server) AwaitsSwitches() bool {
+	return s.retention.awaitsSwitches || s.retention.awaitsOrphans
+}
 
 func (retention *retention) reviewAwaitedSwitches() {
 	retention.awaitsSwitches = !retention.hasHeardSwitches && slices.ContainsFunc(retention.server.peers, func(p *Peer) bool {
