@@ -13,7 +13,7 @@ The driver now reads the buffer's usage during a backlog, and shedding also begi
 
 A plain eighth would also drop from a burst of 1 MB, such as the frames that a switch has held, and from the backlog of a pause.
 
-Later runs, on a busier host and after [a further fix](short-pause-drops-buffered-frames.md), lost up to 6.
+Later runs, on a busier host and after [a further fix](short-pause-drops-buffered-frames.md), lost up to 6, and one that shared its 4 cores with two other scripts lost 23 of 899.
 
 **Partly open.** The buffer still overflows when the switch waits about 7 ms for a core, which no rule of its own can prevent. That needs a socket per tenant, or a sender that is told to slow down. The script is listed as intermittent.
 
