@@ -79,6 +79,8 @@ One run each of `evpn lab run`, when a batch still had 128 calls, with one refle
 | 24 | 395 ms (16) | 2.8 / 3.3 s (1.6 / 1.3) | 79 / 189 ms (376) |
 | 48 | 413 ms (48) | 6.4 / 4.6 s (4.7 / 5.1) | 97 / 657 ms (1,267) |
 
+With 256 calls in a batch, and no second relay of a record that went ahead of a vote, the bursts took 2.2 / 2.1 s with 2 reflectors, 3.2 / 2.2 s with 24 and 5.0 / 3.7 s with 48. The p99 of a move was 83, 199 and 523 ms.
+
 A call takes two round trips to the quorum and one to the nearest other site; the rest is the polling of its handler. With 24 and 48 the bursts saturate the 4 cores, in 0.4 too, because every reflector relays each record to every other.
 A profiled reflector of the 48 used 1.1 s of CPU in the whole 30 s, with 2,015 calls, so one with a machine of its own should delay no move. That was not measured.
 
