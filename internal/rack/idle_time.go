@@ -90,7 +90,8 @@ func (locationEpoch locationEpochEvidence) getEnd(now fabric.Instant, held fabri
 	}
 	end := locationEpoch.seenAt
 	if locationEpoch.lastsUntilDeletion {
-		end = end.Add(locationEpochEndGracePeriod)
+		// The middle is farthest from both a claim of the last frame and an attach that precedes the deletion.
+		end = end.Add(min(locationEpochEndGracePeriod, now.Sub(end)/2))
 	}
 	return held.Add(min(0, end.Sub(now)) - locationEpochEndMargin)
 }

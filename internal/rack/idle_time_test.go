@@ -64,6 +64,18 @@ func TestLocationEpochEndsBetweenLastClaimAndDeletion(t *testing.T) {
 	f.expectLocationEpochEnd(managed, 0, 0)
 }
 
+// An orchestrator may attach the VM elsewhere some milliseconds before this rack process deletes it.
+func TestLocationEpochEndsWellBeforeADeletionAfterARecentFrame(t *testing.T) {
+	f, vm := newFixture(t, nil), makeVM(1, false)
+	f.sendFabricTime(0)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm}))
+	f.RunFor(600 * time.Millisecond)
+	seenAt, deletedAt := f.host.racks[0].vms.findActive(getKey(vm)).seenAt, f.Now
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	f.RunFor(time.Second)
+	f.expectLocationEpochEnd(vm, seenAt, deletedAt.Add(-50*time.Millisecond))
+}
+
 // The guest may run in another rack long before its port is detached.
 func TestLocationEpochOfGuestEndsBeforeItsLastFrame(t *testing.T) {
 	vm := makeVM(1, false)

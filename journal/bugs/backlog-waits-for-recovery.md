@@ -11,7 +11,7 @@ A second defect: `repeatQueue.popDue` dropped a canceled timer without freeing i
 
 **Fix:** such a switch sends the diagnostic of the next rank, which means "standby, with a reflector". The rack's existing rule for the return of its reflectors then resets the window and repeats what is pending. `popDue` frees the slot.
 
-The prototype added a diagnostic code, and a second rule in the rack. A rack process of 0.4 would have read that code as an active link, and rack processes are upgraded last. The chosen fix changes no message and no rule of the rack, and also repairs those racks.
+The prototype added a diagnostic code. A rack process of 0.4 would have read that code as an active link, and rack processes are upgraded last. The chosen fix changes no message.
 Its price is that a recovering switch now ranks equal to a serving one that reaches only a third of the switches, where it ranked below.
 
 | failed seeds of 8 in `evpn lab sim` | 0.3 | 0.4 | now |
@@ -23,5 +23,8 @@ Its price is that a recovering switch now ranks equal to a serving one that reac
 Of 200 dense seeds from 910000000, 9 missed a deadline in 0.4 and 6 of those now. Neither build failed one of 2,500 seeds of the default, `recovery` and `split` distributions.
 
 The first four crash loops that were written passed in 0.4 too: with 12 or 40 racks and outages of up to 2 s, no rack collects 32 deletions. One with staggered restarts failed 1 seed of 4 in 0.4, and none now.
+
+**The first version caused a wrong answer.** The rack repeated its changes when the recovery began, and no longer when it ended. In `open/late-reports-of-one-way-link` a deleted VM's record from an old disk then stayed, in 30 of 30 timing streams;
+by the code, a switch had accepted the repeated deletion by a table that still lacked the record. The 2,700 seeds above had not shown that. The rack now repeats at both steps. A rack process of 0.4 behind a switch of 0.5 repeats only at the first.
 
 **Tests:** those three scenarios of `internal/lab/sim/testdata`, and `TestCanceledRepeatFreesItsSlot`.
