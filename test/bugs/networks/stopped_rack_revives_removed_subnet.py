@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""S1, R3: a VNI whose removal has succeeded can go to a bridged tenant, which exchanges no packet with the former network.
+
+A subnet is removed while a rack process with a port in it is stopped. Every reflector later loses its disk while the switches and
+that process start. The rack returns the subnet, the fabric is settled, and the VNI's next tenant is routed in the former network.
+
+Cause: remove-subnet awaits no rack, and networkService.recoverDefinition (internal/reflector/lostnetworks.go) takes a definition of
+any age. --control keeps the rack process running during the removal.
+"""
+import time
+
+from harness.deployment import run_scenario
+from harness.routed import add_network, attach_guest, count_datagrams
+
+
+def check_product(fabric, is_control):
+    fabric.build_inventory({1: [1], 2: [2], 3: [3]})
+    fabric.start_fabric()
+    add_network(fabric, "blue", 5001, [101, 102])
+    server, former_guest = attach_guest(fabric, 11, 1, 101), attach_guest(fabric, 12, 3, 102)
+    time.sleep(3)
+    if not is_control:
+        fabric.stop_nodes("racks-3")
+    fabric.run_evpn("network remove-subnet blue --vni 102 -i inventory.yaml", 0)
+    time.sleep(3)
+    if is_control:
+        fabric.stop_nodes("racks-3")
+    routers = fabric.list_nodes("reflectors", "switches")
+    fabric.stop_nodes(*routers)
+    fabric.delete_reflector_stores()
+    fabric.start_nodes(*routers, "racks-3")
+    fabric.wait_until_settled()
+    time.sleep(5)
+    fabric.detach_vm(3, former_guest.mac, 102)
+    next_guest = attach_guest(fabric, 13, 2, 102)
+    next_guest.run_command("ip neighbor replace 10.0.2.1 lladdr be:00:00:00:00:01 dev eth0")
+    fabric.check_equal("datagrams from the next tenant to blue, and back", [count_datagrams(next_guest, server), count_datagrams(server, next_guest)], [0, 0])
+
+
+run_scenario(check_product)
