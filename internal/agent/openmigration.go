@@ -35,6 +35,8 @@ type openMigration struct {
 	OfferedAt time.Time `json:"offered_at,omitzero"`
 	// IsInterfaceUp means that the VM has left with an interface that was up. A detach at the destination sets that down.
 	IsInterfaceUp bool `json:"interface_up,omitempty"`
+	// WasDeviceTaken means that another process has had the device for longer than an attach that fails.
+	WasDeviceTaken bool `json:"device_taken,omitempty"`
 }
 
 // getOpenMigration returns that of a VM which has left, or has returned without an abort.
@@ -122,6 +124,7 @@ func (owner *migrationOwner) reviewOffer(snapshot *vmSnapshot) {
 			owner.logSaveError(owner.name, owner.forgetOffer(snapshot))
 		}
 	case owner.hasDestinationHosted(last):
+		owner.saveTakenDevice(snapshot)
 	case !hasDevice(&last.VM) && !last.IsManaged:
 		// Nothing would make this VM yield to an attach that is still on its way.
 	case record != nil && record.Sequence != 0 && !record.IsElsewhere, age < maxUnverifiedOfferAge && (record != nil || owner.firstBusyAt.IsZero()):
@@ -131,7 +134,25 @@ func (owner *migrationOwner) reviewOffer(snapshot *vmSnapshot) {
 
 // hasDestinationHosted reports whether the device shows an attach that has succeeded, which a partition may hide from the table.
 func (owner *migrationOwner) hasDestinationHosted(last *savedVM) bool {
-	return owner.lastBusyAt.Sub(owner.firstBusyAt) > maxAttachDuration || owner.open.IsInterfaceUp && owner.isInterfaceDisabled(last)
+	return owner.wasDeviceTaken() || owner.open.IsInterfaceUp && owner.isInterfaceDisabled(last)
+}
+
+func (owner *migrationOwner) wasDeviceTaken() bool {
+	return owner.open.WasDeviceTaken || owner.lastBusyAt.Sub(owner.firstBusyAt) > maxAttachDuration
+}
+
+// saveTakenDevice keeps that evidence for the next process. The next review repeats a save that fails.
+func (owner *migrationOwner) saveTakenDevice(snapshot *vmSnapshot) {
+	if owner.open.WasDeviceTaken || !owner.wasDeviceTaken() {
+		return
+	}
+	updated := *snapshot.detached
+	updated.WasDeviceTaken = true
+	owner.logSaveError(owner.name, owner.saveDetachment(&updated, snapshot.isConfigured, func(fabric.Instant) error {
+		owner.setDetachment(updated)
+		owner.open = updated.openMigration
+		return nil
+	}))
 }
 
 // isInterfaceDisabled is false for a device that is gone.

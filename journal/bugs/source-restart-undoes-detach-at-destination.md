@@ -8,6 +8,8 @@
 
 **Cause:** `migrationOwner` keeps `firstBusyAt` and `lastBusyAt`, its only evidence of the destination's attach, in memory. They are not part of the stored `openMigration`.
 
-0.4 passes the script, so this is a regression. Not fixed.
+0.4 passes the script, so this is a regression.
+
+**Fix:** the source stores that the device was taken, as soon as it has seen that. A restart within those first 4 s still loses it, which is the known issue.
 
 **Test:** `test/bugs/clients/source_restart_undoes_detach_at_destination.py`.
