@@ -283,3 +283,43 @@ once a switch has had 32,768 misses in a second. [The journal](forwarding-cost.m
 
 A routed packet costs 0.9 to 1.3 times a bridged one, the most with small ones. One that misses the flow cache costs up to 5.6 times
 ([measurements](routing-data-plane.md#cost)). 100,000 networks of two subnets take 82 MiB in each node, and 100,000 external routes 25 MiB.
+
+## The reference fabric: 0.3 and 0.4
+
+Three seeds, alternately, on a busy host.
+
+| figure | limit | 0.3 | 0.4 |
+|---|---|---|---|
+| steal time, s | | 409, 174, 81 | 406, 5, 130 |
+| violations | 0 | **5** missed deadlines, 0, 0 | 0, 0, 0 |
+| false detections | | 2,449, 14, 0 | 49, 0, 332 |
+| outage, max, ms | 500 | 345, 58, 66 | 134, 111, 67 |
+| detection to last switch, max, ms | 500 | 772, 206, 141 | 435, 121, 117 |
+| move to last switch, p50, ms | | 93, 58, 57 | 71, 57, 61 |
+| p99, ms | 1,000 | 592, 128, 119 | 241, 123, 177 |
+| p99 during a resync, ms | 1,000 | 783, 214, 100 | 316, 149, 214 |
+| `move_blackout_ms`, p99 | | 459, 35, 98 | 113, 74, 99 |
+| reflector restart, empty disk, s | 10 | 5.4, 4.4, 4.3 | 4.7, 4.3, 4.5 |
+| restarted switch's `forwarding_s` | | 0.7, 0.5, 0.5 | 2.4, 2.1, 2.2 |
+| cold start, s | | 43, 51, 45 | 57, 41, 44 |
+| RSS, median switch, MB | | 55, 54, 54 | 60, 60, 60 |
+| RSS, median reflector, MB | | 204, 204, 205 | 224, 223, 222 |
+| cores | | 19.5, 17.8, 17.9 | 20.3, 18.2, 19.9 |
+
+**On this load, 0.4 is no faster than 0.3, and costs more:** 10% more memory, 0.4 to 2 more cores, and 1.6 s more until a restarted switch forwards.
+[Three pairs on a quiet host](feed-interval.md#result), of a build shortly before the release, had a move p99 of 84 to 91 ms against 79 to 85 in 0.3, and a cold start of 40 to 41 s against 32 to 36.
+It misses the targets of half of 0.3's move p99, of 10 cores, and of a blackout p99 of 35 ms.
+
+## The final campaign of 0.4
+
+| distribution | first seed | seeds | with a wrong answer | with missed deadlines only |
+|---|---|---|---|---|
+| default | 661600000 | 8,000 | 0 | 3 |
+| `dense` | 660000000 | 6,000 | 6 | 185 |
+| each of the 11 other focuses | 660200000 to 661200000 | 750 | 0 | 0 to 4; 12 in all |
+| `large` | 661500000 | 40 | 0 | 0 |
+| default, with `--routing` | 661400000 | 750 | 0 | 0 |
+| `dense`, with `--routing` | 660100000 | 700 | 0 | 8 |
+| `on_demand`, with `--routing` | 661300000 | 300 | 1 | 2 |
+
+The journal [lists those seeds](bugs/final-campaign.md).

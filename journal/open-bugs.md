@@ -11,9 +11,9 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address`, `recovery/answer_precedes_rack_without_link` | |
 | A deleted address returns without evidence | `deleted-address-returns-without-evidence` | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
-| A restarted switch takes an older location | | exemption 1 of the checker |
+| A restarted switch takes an older location | `core/restarted_site_takes_older_location` | |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
-| The addresses of an expired rack return | | a [design limit](timeouts.md#the-view): no disk holds attachments |
+| The addresses of an expired rack return | `core/restart_of_all_nodes_revives_expired_rack` | |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | A silent move of a declared IP | `forwarding/silent_move_of_declared_ip_gets_former_owner` | [the fix ends the answers from the table](silent-ip-moves.md#declared-ips) |
@@ -100,3 +100,8 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | [The `ip` of a managed VM does not age](bugs/removed-ipv4-never-times-out.md), and [a search keeps a VM's last IPv6 address](bugs/restarted-vm-regains-third-party-ip.md) | design limits |
 | [Speakers of one source can share a router ID](bugs/k39-another-router-id-avoids-filter.md), and [over 32 tenant segments can use up a rack's rate](bugs/k42-two-tenants-use-up-rack-rate.md) | design limits of the threat model |
 | [The checker allows 10 s for convergence after a restart](bugs/checker-repairs-were-too-wide.md) | a limit of the checker, in docs/checker.md |
+
+## Found in 0.4, and not attempted yet
+
+Each has a file of the same name in `bugs/`: `core/restarted_site_takes_older_location`, `core/restarted_switch_forwards_nothing_without_reflector`, `core/restart_of_all_nodes_revives_expired_rack`, `core/restore_revives_vm_of_dead_switch`,
+`core/undated_timeout_revives_address`, `core/one_way_link_after_outage_is_used`, `core/quarantine_blocks_other_tenant`, `limits/empty_reflector_with_many_prefixes` and `limits/missed_lookups_grow_reflectors`.
