@@ -24,11 +24,19 @@ A rack is trusted only for its own tenant segments. So a switch passes on only t
 That still lets a rack add one of its unrouted segments to a network whose ID it knows. A reflector therefore takes definitions only in the first hour after a start without votes on its disk:
 an empty one, a backup, or its first start in 0.5.
 
+## Definitions are not stored
+
+At first a rack stored the two records. One that was stopped during a removal then [revived the subnet, and joined the VNI's next tenant to the former network](bugs/stopped-rack-revives-removed-subnet.md).
+Now they are only in memory, and a new process fetches them again, which succeeds only from a switch that still routes the subnet. The stored state remains, so the switch reports `subnet_lost`.
+
+A flag for "confirmed since the start" would do the same with more code. Dropping the restored state would let the fabric settle without a real subnet. A removal that awaits every rack would block on any dead one.
+The cost: if the rack processes restart together with the loss of every table, the operator restores a backup or repeats the calls.
+
 ## What it does not cover
 
 - A network or subnet without a port in any rack is lost, and nobody reports it. If it is created again, a late restore still gives a conflict, which is reported.
 - A VM without a device has no port, so neither the lab nor the simulator exercises the recovery. I first deleted the checker's exemption for lost networks, and seed 47302028 with `--ip-reuse --routing --focus on_demand` failed. It is back, for kills that coincide.
 - After that hour, or with a conflict, the switch has the reason `subnet_lost` until the subnet is added again. It waits until the version is 5 s old, because a rack usually learns a new subnet before its second switch.
-- A rack process that was stopped throughout a removal, and still has a port in that subnet, revives it after the loss of all tombstones, as a backup would.
+- A rack process that is paused or cut off from before a removal until the loss of all tombstones, does not restart, and still has a port in that subnet, revives it, as a backup would (by reading; no script). That can leak to the VNI's next tenant.
 
-Cost: two link entries, one message, and about 60 bytes per subnet in a rack's store.
+Cost: two link entries and one message.

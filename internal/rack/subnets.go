@@ -38,6 +38,7 @@ type routingState struct {
 	hasNetworks bool
 	subnets     map[fabric.VNI]vrf.SubnetState
 	// definitions has the records of those of subnets that are routed, once a switch has sent them.
+	// They are not stored, because a subnet may be removed while the process is stopped (journal/lost-networks.md).
 	definitions map[fabric.VNI]vrf.Definition
 	prefixes    prefixTable
 	// newVNIs holds the tenant segments that have got another state since the last report.
@@ -151,9 +152,7 @@ func (router *Router) handleAnswer(now fabric.Instant, rack *rack, link *link, b
 		case vrf.SubnetState:
 			router.applySubnet(rack, entry)
 		case vrf.Definition:
-			if rack.setDefinition(entry) {
-				router.observeSubnet(rack.id, entry.GetVNI(), vrf.EncodeLinkEntries([]vrf.LinkEntry{rack.getSubnetState(entry.GetVNI()), entry})[0])
-			}
+			rack.setDefinition(entry)
 		case vrf.DefinitionRequest:
 			if definition, isKnown := rack.routing.definitions[entry.VNI]; isKnown {
 				replies = append(replies, definition)
@@ -204,17 +203,16 @@ func (rack *rack) setSubnetState(state vrf.SubnetState) {
 	delete(rack.routing.definitions, state.VNI)
 }
 
-// setDefinition reports whether definition is the first one of the present state of its subnet.
-func (rack *rack) setDefinition(definition vrf.Definition) (isSet bool) {
+// setDefinition keeps definition if it is the first one of the present state of its subnet.
+func (rack *rack) setDefinition(definition vrf.Definition) {
 	state := rack.getSubnetState(definition.GetVNI())
 	if _, isKnown := rack.routing.definitions[state.VNI]; isKnown || !definition.Matches(&state) {
-		return false
+		return
 	}
 	if rack.routing.definitions == nil {
 		rack.routing.definitions = map[fabric.VNI]vrf.Definition{}
 	}
 	rack.routing.definitions[state.VNI] = definition
-	return true
 }
 
 // admitFrame removes the network's tag from a frame of a link, and reports false if the rack knows that vni is not in that network.
@@ -324,9 +322,6 @@ func (router *Router) RestoreSubnet(id fabric.RackID, state []byte) (isValid boo
 	restored, isValid := entries[0].(vrf.SubnetState)
 	if isValid {
 		rack.setSubnetState(restored)
-	}
-	if definition, isDefinition := entries[len(entries)-1].(vrf.Definition); isDefinition {
-		rack.setDefinition(definition)
 	}
 	return isValid
 }

@@ -99,7 +99,7 @@ func TestOnlyRemovedPrefixesAreWithdrawn(t *testing.T) {
 	}
 }
 
-func TestRackReturnsTheDefinitionOfItsSubnetAfterARestart(t *testing.T) {
+func TestRestartedRackReturnsOnlyADefinitionFromASwitch(t *testing.T) {
 	vm := makeVM(1, true)
 	subnet := &vrf.Subnet{HasDHCP: true, Gateways: []netip.Prefix{netip.MustParsePrefix("10.0.1.1/24")}}
 	definition := vrf.Definition{
@@ -131,7 +131,16 @@ func TestRackReturnsTheDefinitionOfItsSubnetAfterARestart(t *testing.T) {
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Port: &recordingPort{}}))
 	f.host.Router.RestoreSubnet(testRack, stored)
 	exchangeEntry(f, vrf.SubnetState{VNI: vm.VNI, IsCurrent: true})
-	if answers := exchangeEntry(f, request); !slices.ContainsFunc(answers, func(entry vrf.LinkEntry) bool { return reflect.DeepEqual(entry, definition) }) {
+	isDefinition := func(entry vrf.LinkEntry) bool { return reflect.DeepEqual(entry, definition) }
+	isRoutedState := func(entry vrf.LinkEntry) bool {
+		state, isState := entry.(vrf.SubnetState)
+		return isState && definition.Matches(&state)
+	}
+	if answers := exchangeEntry(f, request); slices.ContainsFunc(answers, isDefinition) || !slices.ContainsFunc(answers, isRoutedState) {
+		t.Errorf("the restarted rack sends %+v, expected the state of its subnet without the definition", answers)
+	}
+	exchangeEntry(f, definition)
+	if answers := exchangeEntry(f, request); !slices.ContainsFunc(answers, isDefinition) {
 		t.Errorf("the restarted rack answers %+v to a switch with an empty table, expected the definition", answers)
 	}
 }

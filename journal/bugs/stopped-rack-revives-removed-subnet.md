@@ -6,9 +6,12 @@
 
 **How it showed:** the fabric is settled, and the next tenant's guest and a server of the former network exchange 20 of 20 datagrams in each direction.
 
-**Cause:** a removal awaits no rack, and `recoverDefinition` takes a definition of any age without an operator's call. [The design](../lost-networks.md#what-it-does-not-cover) names the revival, but `docs/known-issues.md` has neither it nor the leak.
+**Cause:** a removal awaits no rack, and `recoverDefinition` takes a definition of any age without an operator's call.
 If a running rack already has a port of the next tenant, the subnet is removed again.
 
-0.4 loses its networks instead, and passes the script, so this is a regression. Not fixed.
+0.4 loses its networks instead, and passes the script, so this was a regression.
 
-**Test:** `test/bugs/networks/stopped_rack_revives_removed_subnet.py`.
+**Fix:** [a rack no longer stores definitions](../lost-networks.md#definitions-are-not-stored), so the fabric reports the subnet as lost. A process that is paused or cut off, and does not restart, can still revive one.
+
+**Test:** `test/bugs/networks/stopped_rack_revives_removed_subnet.py`, `rack.TestRestartedRackReturnsOnlyADefinitionFromASwitch`.
+The script required a settled fabric while the former guest was attached, which a reported loss rules out. It now accepts `subnet_lost` there, and requires a settled fabric after the detach. Its check of datagrams is unchanged.

@@ -4,13 +4,18 @@
 A subnet is removed while a rack process with a port in it is stopped. Every reflector later loses its disk while the switches and
 that process start. The rack returns the subnet, the fabric is settled, and the VNI's next tenant is routed in the former network.
 
-Cause: remove-subnet awaits no rack, and networkService.recoverDefinition (internal/reflector/lostnetworks.go) takes a definition of
-any age. --control keeps the rack process running during the removal.
+Cause: remove-subnet awaits no rack, and a rack process returned a definition from its store, which no switch had confirmed since
+its start. --control keeps the rack process running during the removal.
 """
 import time
 
-from harness.deployment import run_scenario
+from harness.deployment import require_condition, run_scenario
 from harness.routed import add_network, attach_guest, count_datagrams
+
+
+def is_settled_or_reports_loss(fabric):
+    statuses = [fabric.get_status(name) for name in fabric.list_nodes("reflectors", "switches")]
+    return all(status.get("settled") or "subnet_lost" in str(status) for status in statuses)
 
 
 def check_product(fabric, is_control):
@@ -29,9 +34,10 @@ def check_product(fabric, is_control):
     fabric.stop_nodes(*routers)
     fabric.delete_reflector_stores()
     fabric.start_nodes(*routers, "racks-3")
-    fabric.wait_until_settled()
+    require_condition(lambda: is_settled_or_reports_loss(fabric), "each router is settled, or reports a lost subnet", 30)
     time.sleep(5)
     fabric.detach_vm(3, former_guest.mac, 102)
+    fabric.wait_until_settled()
     next_guest = attach_guest(fabric, 13, 2, 102)
     next_guest.run_command("ip neighbor replace 10.0.2.1 lladdr be:00:00:00:00:01 dev eth0")
     fabric.check_equal("datagrams from the next tenant to blue, and back", [count_datagrams(next_guest, server), count_datagrams(server, next_guest)], [0, 0])
