@@ -49,6 +49,8 @@ type Agent struct {
 	portNames map[portNameKey]api.VMName
 	// configured holds the entries of vms, which the rack hosts without an attachment.
 	configured map[api.VMName]config.VM
+	// rackIDs has the racks of the current settings.
+	rackIDs map[fabric.RackID]bool
 	// Local runs the migrations within a rack.
 	Local LocalMigrator
 	// stopWorkers ends watchVMs, and waits for that.

@@ -50,14 +50,12 @@ func (agent *Agent) MarkUnlisted(next config.RackHost) {
 
 // Reconfigure runs on the loop. It forgets the VMs of each rack that leaves the process, and decides on the stored ones of each that joins.
 func (agent *Agent) Reconfigure(now fabric.Instant, settings config.RackHost) error {
-	dormant := agent.copyDormantRecords(settings)
 	if err := agent.host.Reconfigure(now, settings); err != nil {
 		return err
 	}
 	previous := agent.configured
-	if agent.configured = listConfiguredVMs(settings); len(dormant) > 0 {
-		(restorer{agent}).adoptRecords(dormant)
-	}
+	agent.configured = listConfiguredVMs(settings)
+	(restorer{agent}).restoreAddedRacks(settings)
 	for name := range agent.configured {
 		if _, isKnown := previous[name]; !isKnown {
 			agent.markChanged(name)

@@ -2,7 +2,7 @@ package agent
 
 import (
 	"encoding/json"
-	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -11,11 +11,14 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/rack"
 )
 
-// The records of a rack that the configuration lacks at a start stay in the store, because the rack ID may be mistyped. They are
-// restored by a start with the rack. A reload that adds the rack may instead reuse the ID of a retired one.
+// The records of a rack that the configuration lacks at a start are dormant: its ID may be mistyped, or the rack may be retired. They
+// are restored only by a correction, in which the ID replaces one of its substitutes. Any other return of the ID may be a new rack,
+// so the records are archived: they stay in the store, and are never restored.
+
+// The values of both kinds of key are JSON arrays, which no release decodes as a VM.
+const substitutesKeyPrefix, archiveKeyPrefix = "substitutes-", "archived-"
 
 // getRecordRack returns the first number in key, which is the rack of every kind of record.
 func getRecordRack(key string) fabric.RackID {
@@ -33,57 +36,71 @@ func collectRackIDs(settings config.RackHost) map[fabric.RackID]bool {
 	return ids
 }
 
-func (agent *Agent) hasRack(id fabric.RackID) bool {
-	_, err := agent.host.GetVM(id, fabric.Key{})
-	return !errors.Is(err, rack.ErrUnknownRack)
-}
-
-// omitDormantRecords deletes from records those of the racks that the process lacks.
-func (agent restorer) omitDormantRecords(records map[string][]byte) {
-	counts := map[fabric.RackID]int{}
-	for key := range records {
-		if id := getRecordRack(key); !agent.hasRack(id) {
-			counts[id]++
-			delete(records, key)
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(counts)) {
-		agent.logger.Error("the VM store has a rack that the configuration lacks; a start with that rack restores its VMs", "rack", id, "records", counts[id])
-	}
-}
-
-// copyDormantRecords runs on the loop. It returns the records of the racks that settings adds.
-func (agent *Agent) copyDormantRecords(settings config.RackHost) map[string][]byte {
-	added := collectRackIDs(settings)
-	maps.DeleteFunc(added, func(id fabric.RackID, _ bool) bool { return agent.hasRack(id) })
-	if len(added) == 0 {
-		return nil
-	}
-	return agent.store.CopyRecords(func(key string) bool { return added[getRecordRack(key)] })
-}
-
-// adoptRecords runs on the loop, with a result of copyDormantRecords. It restores each rack in which a VM still has its device, and
-// deletes the records of the others, which are new racks.
-func (agent restorer) adoptRecords(records map[string][]byte) {
-	isSameRack, deleted := map[fabric.RackID]bool{}, map[string][]byte{}
+// resolveDormantRecords leaves in records those to restore for the racks next, and returns the changes for the store. running has the
+// racks before a reload, and is nil at a start.
+func (agent restorer) resolveDormantRecords(records map[string][]byte, running, next map[fabric.RackID]bool) map[string][]byte {
+	keys, changes, emptyRacks := map[fabric.RackID][]string{}, map[string][]byte{}, maps.Clone(next)
+	substituteRecords := map[fabric.RackID][]byte{}
 	for key, value := range records {
-		var saved savedVM
-		if id := getRecordRack(key); !isSameRack[id] && json.Unmarshal(value, &saved) == nil && hasDevice(&saved.VM) && saved.Failure == "" {
-			description, err := agent.devices.Inspect(getLocation(&saved.VM))
-			isSameRack[id] = err == nil && description.Identity == saved.Identity
+		switch id := getRecordRack(key); {
+		case strings.HasPrefix(key, substitutesKeyPrefix):
+			substituteRecords[id] = value
+			delete(records, key)
+		case strings.HasPrefix(key, archiveKeyPrefix):
+			delete(records, key)
+		case running[id]:
+			delete(emptyRacks, id)
+			delete(records, key)
+		default:
+			delete(emptyRacks, id)
+			keys[id] = append(keys[id], key)
 		}
 	}
-	for key := range records {
-		if !isSameRack[getRecordRack(key)] {
-			deleted[key] = nil
+	for _, id := range slices.Sorted(maps.Keys(keys)) {
+		var substitutes []fabric.RackID
+		substitutesKey, wasDormant := fmt.Sprintf("%s%d", substitutesKeyPrefix, id), json.Unmarshal(substituteRecords[id], &substitutes) == nil
+		isReplaced := slices.ContainsFunc(substitutes, func(substitute fabric.RackID) bool { return !next[substitute] })
+		if next[id] && wasDormant {
+			changes[substitutesKey] = nil
+		}
+		if next[id] && (isReplaced || !wasDormant) {
+			continue
+		}
+		if !next[id] {
+			agent.logger.Error("the VM store has a rack that the configuration lacks; correcting a mistyped ID restores its VMs", "rack", id, "records", len(keys[id]))
+			if isReplaced || !wasDormant {
+				// A mistyped ID is one of the racks without records. The type has no value that fails to encode.
+				changes[substitutesKey], _ = json.Marshal(append([]fabric.RackID{}, slices.Sorted(maps.Keys(emptyRacks))...))
+			}
+		}
+		for _, key := range keys[id] {
+			if next[id] {
+				agent.logger.Error("archived a record of an earlier rack with this ID; if the VM belongs here, attach it again", "rack", id, "record", string(records[key]))
+				changes[key], changes[archiveKeyPrefix+key] = nil, fmt.Appendf(nil, "[%s]", records[key])
+			}
 			delete(records, key)
 		}
 	}
-	if len(deleted) > 0 {
-		agent.logger.Warn("deleted the stored VMs of an earlier rack with the ID of an added one", "records", len(deleted))
-		agent.store.PutAll(deleted)
+	return changes
+}
+
+// restoreAddedRacks runs on the loop, after a reload that may have changed the racks.
+func (agent restorer) restoreAddedRacks(settings config.RackHost) {
+	running := agent.rackIDs
+	if agent.rackIDs = collectRackIDs(settings); maps.Equal(running, agent.rackIDs) {
+		return
 	}
-	agent.restoreRecords(records)
+	// The records of a rack that an earlier reload has removed may still await their deletion.
+	records := agent.store.CopyRecords(func(string) bool { return true })
+	for _, name := range agent.changes.listNames() {
+		if !running[name.Rack] {
+			delete(records, formatRecordKey(name))
+		}
+	}
+	agent.store.PutAll(agent.resolveDormantRecords(records, running, agent.rackIDs))
+	if len(records) > 0 {
+		agent.restoreRecords(records)
+	}
 }
 
 func (agent restorer) restoreRecords(records map[string][]byte) {

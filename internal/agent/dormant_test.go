@@ -7,7 +7,6 @@ import (
 	"bilvane.example/evpn/internal/agent"
 )
 
-// A reload that adds the rack takes it for a new one, unless a device shows otherwise.
 func TestStartWithoutRackKeepsItsVMs(t *testing.T) {
 	for _, test := range []struct{ isReloaded, hasDevice bool }{{false, false}, {true, true}, {true, false}} {
 		runWithMachine(t, func(machine *testMachine) {
@@ -34,16 +33,42 @@ func TestStartWithoutRackKeepsItsVMs(t *testing.T) {
 			}
 			for range 2 {
 				machine.runFor(0)
-				if test.isReloaded && !test.hasDevice {
-					machine.expectState(attached, stateAbsent)
-					machine.expectState(guest, stateAbsent)
-					machine.expectState(departed, api.VMPending)
-				} else {
-					machine.expectState(attached, api.VMPending)
-					machine.expectState(departed, stateAbsent)
-				}
+				machine.expectState(attached, api.VMPending)
+				machine.expectState(departed, stateAbsent)
 				machine.restartProcess()
 			}
+		})
+	}
+}
+
+func TestReusedRackIDRestoresNoVM(t *testing.T) {
+	for _, isReloaded := range []bool{false, true} {
+		runWithMachine(t, func(machine *testMachine) {
+			attached, guest := newVM(1), newVM(2)
+			guest.TAP = "tap0"
+			machine.devices.CreateDevice(guest.TAP, func([]byte) {})
+			machine.restartProcess()
+			machine.requireNoError(callAgent(machine, (*agent.Agent).AttachVM, attached))
+			machine.requireNoError(callAgent(machine, (*agent.Agent).AttachVM, guest))
+			reused := machine.settings.Racks[0]
+			machine.settings.Racks[0].ID = 11
+			machine.restartProcess()
+			machine.runFor(0)
+			if machine.settings.Racks = append(machine.settings.Racks[:1:1], reused); isReloaded {
+				machine.requireNoError(machine.process.Reconfigure(machine.getNow(), machine.settings))
+			} else {
+				machine.restartProcess()
+			}
+			for range 2 {
+				machine.runFor(0)
+				machine.expectState(attached, stateAbsent)
+				machine.expectState(guest, stateAbsent)
+				machine.restartProcess()
+			}
+			machine.requireNoError(callAgent(machine, (*agent.Agent).AttachVM, guest))
+			machine.restartProcess()
+			machine.runFor(0)
+			machine.expectState(guest, api.VMPending)
 		})
 	}
 }

@@ -39,8 +39,10 @@ func Start(options Options) (*Agent, error) {
 	}
 	agent.Local = LocalMigrator{agent}
 	agent.host.SetChangeObserver(agent.observeChange)
-	(restorer{agent}).omitDormantRecords(records)
-	if (restorer{agent}).restoreRecords(records); (restorer{agent}).importConfiguredVMs(records) > 0 {
+	agent.rackIDs = collectRackIDs(options.Settings)
+	changes := (restorer{agent}).resolveDormantRecords(records, nil, agent.rackIDs)
+	store.PutAll(changes)
+	if (restorer{agent}).restoreRecords(records); (restorer{agent}).importConfiguredVMs(records) > 0 || len(changes) > 0 {
 		// A location epoch that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.
 		_ = store.Flush(context.Background())
 	}

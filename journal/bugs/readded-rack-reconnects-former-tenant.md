@@ -8,6 +8,8 @@
 
 **Cause:** `restorer.adoptRecords` restores every record of the ID if one device remains, which the guests of a retired rack may well have. See [the first fix](readded-rack-revives-deleted-vm.md).
 
-0.4 passes the script, so this is a regression. Not fixed.
+0.4 passes the script, so this is a regression.
+
+**Fix:** only the correction of a mistyped ID restores the records; see [the decision](../dormant-racks.md). `TestReusedRackIDRestoresNoVM` shows it too.
 
 **Test:** `test/bugs/storage/readded_rack_reconnects_former_tenant.py`.

@@ -10,6 +10,6 @@
 
 0.4 passes the script, so this is a regression.
 
-**Fix:** a reload that adds a rack restores its stored VMs only if one of them still has its device, and otherwise deletes them. Deleting them at an earlier `config apply` was not possible: one without changes only compares. A start with the rack still restores them, as it does for a retired rack whose file was never changed.
+**Fix:** a reload that adds a rack restores its stored VMs only if one of them still has its device, and otherwise deletes them. Deleting them at an earlier `config apply` was not possible: one without changes only compares. A start with the rack still restores them, as it does for a retired rack whose file was never changed. That fix leaked, and [another rule](../dormant-racks.md) has replaced it.
 
 **Tests:** `storage/readded_rack_revives_deleted_vm`, `TestStartWithoutRackKeepsItsVMs`.

@@ -8,6 +8,8 @@
 
 **Cause:** `omitDormantRecords` keeps the records of a retired rack without a limit, and only a reload deletes them. `docs/configuration.md` says that a start restores them, but the procedure allows the reuse of an ID without a warning.
 
-0.4 passes the script, so this is a regression. Not fixed.
+0.4 passes the script, so this is a regression.
+
+**Fix:** only the correction of a mistyped ID restores the records; see [the decision](../dormant-racks.md). `TestReusedRackIDRestoresNoVM` shows it too.
 
 **Test:** `test/bugs/storage/start_with_readded_rack_revives_deleted_vm.py`.
