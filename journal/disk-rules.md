@@ -57,6 +57,7 @@ A rack process with a failing disk is no longer settled. It stays ready, because
 **Which database is this?** A reopened one was accepted if its commit number was high enough. It must now end with a commit of this process, by number and metadata, and the numbers continue across a rewrite.
 A random ID in a new key would not tell two states of one database apart. An earlier state is set aside in `corrupt/` and rewritten from memory.
 The first version did that with any other database too, and so [discarded the disk of a late mount](bugs/late-mount-discards-reflector-store.md). To tell "earlier" from "never read", each process starts its numbers at the wall clock; the VM store does the same with its generations.
+One process's numbers were not enough for [two starts before the mount](bugs/second-start-before-mount-discards-reflector-store.md), so the store keeps the numbers that each start has skipped.
 After a mere write error the store is not rewritten whole: the reopening verifies every record, and Pebble writes the log that it has read to a new table file and a new manifest. A rewrite would need space that a full disk lacks.
 
 Unlike a rack process, a reflector goes on below the mount point. A disk that it finds old at a start is a case that its recovery has anyway.
@@ -100,6 +101,6 @@ The second has no stall, since a stalled commit reports nothing, and Pebble's go
 ## What remains
 
 - A signal does not end a reflector while a thread is in a stalled system call, nor a switch that is writing its drain file. Only the VM store has a child process; Pebble writes from its own threads.
-- A reflector that starts before its disk is mounted serves without that store, and acknowledges nothing from the mount until its restart. If it is never restarted in between, a second late start reads the later, hidden store, and sets the disk's aside.
+- A reflector that starts before its disk is mounted serves without that store, and acknowledges nothing from the mount until its restart.
 - Under `ProtectSystem=strict` the state directory is a bind mount of the unit. The steps for a failed disk have not been run there.
 - A stopped node cannot know that its whole directory was replaced by an earlier copy.

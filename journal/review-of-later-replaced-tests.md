@@ -6,7 +6,7 @@ Reviewer: a model, which wrote neither version. The subject is each test, script
 | test | needed | as strict |
 |---|---|---|
 | `TestStartWithoutRackKeepsItsVMs` | for the chosen fix | **no.** A reload that corrects a mistyped ID had to keep VMs without devices. It must now delete them, and bring back a detached configured VM. The case with a device requires what causes [a leak](bugs/readded-rack-reconnects-former-tenant.md), and does not check that device's VM |
-| `store.faultModel.restartProcess` (run) | yes: without the change, seed 99 fails, because the store refuses its commits | **no.** No earlier disk returns after a restart that has lost commits. `TestStoreOfLateMountIsNotReplaced` covers only a disk that is later than the one read, and misses [this bug](bugs/second-start-before-mount-discards-reflector-store.md) |
+| `store.faultModel.restartProcess` (run) | yes: without the change, seed 99 fails, because the store refuses its commits | **no.** No earlier disk returns after a restart that has lost commits. `TestStoreOfLateMountIsNotReplaced` covers only a disk that is later than the one read, and misses [this bug](bugs/second-start-before-mount-discards-reflector-store.md). Since that fix the model drops only the disks with a batch that the start has not restored (3,500 seeds pass), and the unit test has the restarts |
 | mutant `store-lacks-changes-of-the-rack` (run) | yes: it survives `TestLifecycleModel`, as it did at a6ed8e41 | the mutation is equal, and its new test kills it. **But the change hides a gap of that model,** which passes without the saves of `saving.go`. Its commit does not mention it |
 | two new mutants of `vmstore/batch.go` (run), and three of `removals.go` | additions | stricter. The former two are killed |
 | `TestGuestGetsNoBroadcastFromBeforeItsArrival` | yes: it required the duplicate after a crash | yes: a handover keeps the former expectation, and promise 1 allows the drop after a crash |

@@ -159,7 +159,10 @@ func (m *faultModel) restartProcess(isDamaged bool) {
 	m.reportedCount, m.pending = int(contents.Metadata.SavedAt), nil
 	if m.reportedCount != m.getBatchCount() {
 		// A disk with a commit that this process has not read would be a late mount.
-		m.pending, m.earlierDisks = m.buildRewrite(m.generateBatch().Metadata), nil
+		m.earlierDisks = slices.DeleteFunc(m.earlierDisks, func(disk *vfs.MemFS) bool {
+			return readContents(m.t, modelDirectory, disk.CrashClone(vfs.CrashCloneCfg{})).Metadata.SavedAt > contents.Metadata.SavedAt
+		})
+		m.pending = m.buildRewrite(m.generateBatch().Metadata)
 	}
 }
 
@@ -247,13 +250,17 @@ func TestCheckRestartRefusesOnlyWhatStopsTheNextProcess(t *testing.T) {
 }
 
 func TestStoreOfLateMountIsNotReplaced(t *testing.T) {
-	for _, hiddenCount := range []int{0, 2} {
+	for _, test := range []struct{ hiddenCount, restartCount int }{{0, 0}, {2, 0}, {0, 1}, {2, 1}, {0, 3}} {
 		directory, late, expected := t.TempDir(), t.TempDir(), newModel(9)
 		store, _ := openStore(t, directory, Options{})
-		expected.commitBatches(t, store, hiddenCount)
+		expected.commitBatches(t, store, test.hiddenCount)
 		requireNoError(t, store.Close())
 		store, _ = openStore(t, late, Options{})
 		requireNoError(t, errors.Join(store.commitAndWait(expected.buildRewrite(expected.generateBatch().Metadata)), store.Close()))
+		for range test.restartCount {
+			store, _ = openStore(t, directory, Options{})
+			requireNoError(t, errors.Join(store.commitAndWait(&node.StoreBatch{}), store.Close()))
+		}
 		store, _ = openStore(t, directory, Options{})
 		requireNoError(t, store.commitAndWait(&node.StoreBatch{}))
 		requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(late, directory)))
@@ -264,6 +271,16 @@ func TestStoreOfLateMountIsNotReplaced(t *testing.T) {
 		}
 		requireNoError(t, errors.Join(store.CheckRestart(), store.Close()))
 		expected.checkContents(t, readContents(t, directory, nil), expected.getBatchCount())
+	}
+}
+
+func TestHistoryKeepsGapsBeyondItsLimit(t *testing.T) {
+	var history commitHistory
+	for index := range uint64(2 * maxGapCount) {
+		history = history.appendGap(commitGap{10 * index, 10*index + 5})
+	}
+	if len(history) != maxGapCount || !history.isInGap(1) || history.isInGap(0) || history.isInGap(20*maxGapCount-10) {
+		t.Errorf("history is %v, expected %d gaps that include the first", history, maxGapCount)
 	}
 }
 

@@ -114,9 +114,11 @@ type Store struct {
 	// metadata is that of commitNumber, and failedMetadata that of each later commit that has failed, and may be on the disk.
 	metadata       node.StoreMetadata
 	failedMetadata []node.StoreMetadata
-	// restoredNumber is the commit that Load has read. The numbers from firstNumber to lastNumber are those that this process has
-	// attempted. They begin at the wall clock in nanoseconds, so no other process has them.
-	restoredNumber, firstNumber, lastNumber uint64
+	// restoredNumber is the commit that Load has read. lastNumber is the highest that this process has attempted.
+	// Its numbers begin at the wall clock in nanoseconds, so no other process has them.
+	restoredNumber, lastNumber uint64
+	// history ends with the gap between restoredNumber and the first number of this process.
+	history commitHistory
 	// minNumber is the lowest for the next commit. It exceeds those of each database that was lost.
 	minNumber uint64
 	// corruption is set from the loss of committed data until a batch with Clear replaces the database.
@@ -191,8 +193,9 @@ func (store *Store) Load(deliver func(part Contents)) (isIntact bool, err error)
 	if store.segments == nil {
 		store.segments = segmentSet{}
 	}
-	store.firstNumber = max(store.restoredNumber+1, uint64(max(0, time.Now().UnixNano())))
-	store.minNumber, store.lastNumber = store.firstNumber, store.firstNumber-1
+	firstNumber := max(store.restoredNumber+1, uint64(max(0, time.Now().UnixNano())))
+	store.minNumber, store.lastNumber = firstNumber, firstNumber-1
+	store.history = store.history.appendGap(commitGap{store.restoredNumber, firstNumber})
 	store.stopped = make(chan struct{})
 	go store.serveRequests()
 	return isIntact, nil
@@ -250,12 +253,16 @@ func (store *Store) readDatabase(deliver func(part Contents)) error {
 	if db.metadata.IsBackup, err = isMarkedBackup(store.options.FS, store.databasePath, db.metadata.SavedAt); err != nil {
 		return db.closeAfterError(err)
 	}
+	history, err := readHistory(store.options.FS, store.databasePath)
+	if err != nil {
+		return db.closeAfterError(err)
+	}
 	summary, err := db.scanRecords(deliver)
 	if err := db.closeAfterError(err); err != nil {
 		return err
 	}
 	store.commitNumber, store.compactor.versionCounts, store.segments = db.commitNumber, summary.versionCounts, summary.segments
-	store.metadata, store.restoredNumber = db.metadata, db.commitNumber
+	store.metadata, store.restoredNumber, store.history = db.metadata, db.commitNumber, history
 	return db.close()
 }
 
@@ -433,7 +440,7 @@ func (store *Store) openForCommits() error {
 	if err != nil {
 		return err
 	}
-	if db.commitNumber > store.restoredNumber && (db.commitNumber < store.firstNumber || db.commitNumber > store.lastNumber) {
+	if db.commitNumber > store.lastNumber || store.history.isInGap(db.commitNumber) {
 		return errors.Join(fmt.Errorf("%s now has a store that this process has never read, as after a late mount: restart the reflector to use it, or move it away", store.databasePath), db.close())
 	}
 	if err := db.closeAfterError(store.checkLastCommit(db)); err != nil {
@@ -445,6 +452,9 @@ func (store *Store) openForCommits() error {
 			return err
 		}
 		store.compactor.versionCounts, segments = summary.versionCounts, summary.segments
+	}
+	if err := db.closeAfterError(store.history.writeFile(db.disk, db.path)); err != nil {
+		return err
 	}
 	if err := db.enableCommits(store.options, store.compactor, segments); err != nil {
 		return err
