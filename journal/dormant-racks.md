@@ -16,3 +16,5 @@ When the ID returns and every substitute remains, the records move to `archived-
 **Costs.** An entry that was omitted by mistake looks exactly like a retirement, so its VMs need `vm attach`. No command reads or deletes the archive. The store has two new kinds of key, and a start that writes one waits for a sync.
 
 **What remains,** by reading. One change that both removes a substitute and reuses the retired ID looks like a correction, and restores the VMs. So does a retired rack that no start ever lacked. Telling those apart needs an identity of a rack beyond its ID.
+
+A reviewer (a model) found the changed `TestStartWithoutRackKeepsItsVMs` stricter on lost data and weaker on leaks: it no longer requires that a replacing reload drops the VMs without a device. That is the remainder above. No test reads the archive.

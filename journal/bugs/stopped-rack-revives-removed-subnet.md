@@ -15,3 +15,5 @@ If a running rack already has a port of the next tenant, the subnet is removed a
 
 **Test:** `test/bugs/networks/stopped_rack_revives_removed_subnet.py`, `rack.TestRestartedRackReturnsOnlyADefinitionFromASwitch`.
 The script required a settled fabric while the former guest was attached, which a reported loss rules out. It now accepts `subnet_lost` there, and requires a settled fabric after the detach. Its check of datagrams is unchanged.
+A reviewer (a model) that wrote neither found it as strict on leaks, with two gaps, now closed: the control accepted the report too, and nothing required the former network to have returned.
+The unit test is weaker on lost data, as the fix is: a restarted rack no longer returns a subnet.

@@ -10,7 +10,7 @@ its start. --control keeps the rack process running during the removal.
 import time
 
 from harness.deployment import require_condition, run_scenario
-from harness.routed import add_network, attach_guest, count_datagrams
+from harness.routed import add_network, attach_guest, count_datagrams, list_subnet_vnis
 
 
 def is_settled_or_reports_loss(fabric):
@@ -34,10 +34,14 @@ def check_product(fabric, is_control):
     fabric.stop_nodes(*routers)
     fabric.delete_reflector_stores()
     fabric.start_nodes(*routers, "racks-3")
-    require_condition(lambda: is_settled_or_reports_loss(fabric), "each router is settled, or reports a lost subnet", 30)
+    if is_control:
+        fabric.wait_until_settled()
+    else:
+        require_condition(lambda: is_settled_or_reports_loss(fabric), "each router is settled, or reports a lost subnet", 30)
     time.sleep(5)
     fabric.detach_vm(3, former_guest.mac, 102)
     fabric.wait_until_settled()
+    require_condition(lambda: 101 in list_subnet_vnis(fabric, "rr-1").get("blue", []), "rack 1 has returned subnet 101", 10)
     next_guest = attach_guest(fabric, 13, 2, 102)
     next_guest.run_command("ip neighbor replace 10.0.2.1 lladdr be:00:00:00:00:01 dev eth0")
     fabric.check_equal("datagrams from the next tenant to blue, and back", [count_datagrams(next_guest, server), count_datagrams(server, next_guest)], [0, 0])
