@@ -85,7 +85,7 @@ func (driver *Driver) SendInFlow(channel node.Channel, to fabric.Endpoint, paylo
 	}
 	batch.datagrams = append(batch.datagrams, queuedDatagram{start: uint32(start), end: uint32(len(batch.payloads))})
 
-	lastRun, size := &batch.lastRuns[(uint32(to.IP)<<16^uint32(to.Port))*0x9e3779b1>>(32-lastRunBits)], uint32(len(payload))
+	lastRun, size := &batch.lastRuns[hashDestination(to)], uint32(len(payload))
 	runIndex := len(batch.runs)
 	if int(*lastRun) < len(batch.runs) && batch.runs[*lastRun].canAppend(channel, to, size) {
 		runIndex = int(*lastRun)
@@ -209,4 +209,9 @@ func (batch *sendBatch) splitRun(coalesced *run) (singles []run) {
 		singles = append(singles, run{destination: coalesced.destination, channel: coalesced.channel, first: index, count: 1})
 	}
 	return singles
+}
+
+// hashDestination returns the index of to in lastRuns.
+func hashDestination(to fabric.Endpoint) uint32 {
+	return (uint32(to.IP)<<16 ^ uint32(to.Port)) * 0x9e3779b1 >> (32 - lastRunBits)
 }

@@ -150,6 +150,10 @@ func TestShorterDatagramEndsACoalescedMessage(t *testing.T) {
 	driver := openDriver(t)
 	first, firstEndpoint := listenUDP(t)
 	second, secondEndpoint := listenUDP(t)
+	// Interleaved datagrams coalesce only if the hashes of their destinations differ.
+	for hashDestination(secondEndpoint) == hashDestination(firstEndpoint) {
+		second, secondEndpoint = listenUDP(t)
+	}
 	payloads := map[fabric.Endpoint][]string{
 		firstEndpoint:  {"aaa", "bbb", "c", "d", "", "ee", "fff", "gg"},
 		secondEndpoint: {"h", "i", "jj", "kk", "l"},
