@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/agent/agenttest"
 	"bilvane.example/evpn/internal/agent/vmstore"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/lab/topology"
 )
 
@@ -45,8 +46,14 @@ func (m *lifecycleModel) startMachines() {
 }
 
 func (m *lifecycleModel) startAgent(machine *modelMachine) {
+	var settings config.RackHost
+	for _, configured := range m.layout.Racks {
+		if configured.Host == machine.id {
+			settings.Racks = append(settings.Racks, config.Rack{ID: configured.ID})
+		}
+	}
 	process, err := agenttest.StartProcess(agent.Options{
-		Host: m.members[machine.id].workload.Host, GetNow: func() fabric.Instant { return m.now }, Devices: &m.devices, Logger: slog.New(slog.DiscardHandler),
+		Settings: settings, Host: m.members[machine.id].workload.Host, GetNow: func() fabric.Instant { return m.now }, Devices: &m.devices, Logger: slog.New(slog.DiscardHandler),
 	}, &machine.disk)
 	m.requireNoError(err)
 	machine.process = process
