@@ -17,13 +17,20 @@ or regains carrier, and a drained switch, get a wake-up datagram.
 
 Delaying at the sender would give each switch a second timer for every BFD packet to its remote
 reflector: 20 wake-ups a second on top of 45 to 70. So the reflector delays both directions of a
-switch's session. That choice has two failure modes:
+switch's datagrams. A paused reflector would read its BFD packets, hold them for 10 ms, and declare every remote switch
+dead meanwhile. So their delay counts from the reflector's previous `Advance`.
 
-- A paused reflector would read its BFD packets, hold them for 10 ms, and declare every remote switch
-  dead meanwhile. So their delay counts from the reflector's previous `Advance`.
-- A reflector does not know who dialed until it has read the OPEN, and an undelayed first exchange
-  would be the best sample of a minimum-RTT clock filter while being asymmetric. So the dialer delays
-  its own bytes until it has received some.
+Until 0.4 the reflector also delayed the bytes that a switch sent. That was a defect of the lab. The driver calls `Advance` after 3 to 25 ms of input,
+but held bytes were delivered inside one `Advance`, all that were due. At a heal, dozens of replays of 3 to 9 ms each became one step, and the stall suspended sessions that a real
+network would have kept. Now the sender delays every stream, which costs a switch one timer per write to another site.
+
+| sessions suspended at the heal of one site, measured on 0.4 | the reflector delays | the sender delays |
+|---|---|---|
+| simulator that charges CPU time, 375 sessions per reflector | 2,259, 1,830, 1,934 | 5, 5 |
+| processes, 270 switches | 334, 380 | 1, 2 |
+
+Late moves on processes did not change, so this is no gain of the product. A budget of 8 connections per `Advance` in the receiver failed: the held input looked like a
+stalled stream, and 6,082 sessions closed. Every earlier run with emulated delays, those of the target included, had the defect.
 
 A delay starts at the `Advance` after the write, because `Network` methods have no time argument, and
 the time of the last input may be 50 ms old. Deadlines are rounded up to 1 ms for datagrams and

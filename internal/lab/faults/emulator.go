@@ -38,9 +38,10 @@ type Callbacks struct {
 
 // Emulator is the node.Network of the machine above it, and the node.Machine of the driver below.
 //
-// The sender applies the delay between sites, with an exception: what a switch sends to a
+// The sender applies the delay between sites, with an exception: a datagram from a switch to a
 // reflector is delayed by the reflector. A reflector is awake anyway, whereas a timer per BFD packet
-// would add a third to the wake-ups of every switch. early.go has a second exception.
+// would add a third to the wake-ups of every switch. early.go has a second exception. Streams have none:
+// bytes that the receiver delayed would bypass its driver's bound on the input between two calls of Advance.
 type Emulator struct {
 	options   Options
 	self      *Node
@@ -139,7 +140,7 @@ func (emulator *Emulator) reportCarrier(now fabric.Instant, links, unchanged []L
 	}
 }
 
-// getOutboundDelay and getInboundDelay split the delay between sites as described at Emulator.
+// getOutboundDelay and getInboundDelay split a datagram's delay between sites as described at Emulator.
 func (emulator *Emulator) getOutboundDelay(peer *Node) time.Duration {
 	if emulator.self.Role == Switch && peer.Role == Reflector {
 		return 0

@@ -26,22 +26,28 @@ func TestSiteDelayKeepsDatagramOrder(t *testing.T) {
 	sender.expectEvents(time.Millisecond, "send a", "send b", "send c")
 }
 
-func TestReflectorDelaysBothDirectionsOfASwitchSession(t *testing.T) {
+func TestSenderDelaysStreamAndReflectorDelaysDatagramsOfASwitchSession(t *testing.T) {
 	edge := newFixture(t, nearSwitch)
 	edge.Write(edge.establishStream(farReflector), []byte("update"))
 	edge.Send(node.LivenessChannel, testNodes[farReflector].Endpoint, []byte("bfd"))
-	edge.expectEvents(0, "write update", "send bfd")
+	edge.expectEvents(0, "send bfd")
+	edge.expectEvents(9 * time.Millisecond)
+	edge.expectEvents(time.Millisecond, "write update")
 
 	reflector := newFixture(t, farReflector)
 	reflector.HandleConnect(reflector.now, testTransportID, fabric.Endpoint{Port: 40000})
 	reflector.expectEvents(0, "connect")
 	reflector.SetPeer(1, testNodes[nearSwitch].Endpoint)
 	reflector.HandleStream(reflector.now, testTransportID, []byte("update"))
+	if expected := []string{"stream update"}; !slices.Equal(reflector.log.events, expected) {
+		t.Fatalf("events before Advance are %q, expected %q: the driver's bound on input covers only HandleStream", reflector.log.events, expected)
+	}
+	reflector.log.events = nil
 	reflector.HandleDatagram(reflector.now, node.LivenessChannel, testNodes[nearSwitch].Endpoint, []byte("bfd"))
 	reflector.Write(1, []byte("a"))
 	reflector.WriteShared(1, []byte("b"))
 	reflector.expectEvents(9 * time.Millisecond)
-	reflector.expectEvents(time.Millisecond, "datagram bfd", "stream update", "write a", "share b")
+	reflector.expectEvents(time.Millisecond, "datagram bfd", "write a", "share b")
 
 	reflector.now = reflector.now.Add(time.Second)
 	reflector.HandleDatagram(reflector.now, node.LivenessChannel, testNodes[nearSwitch].Endpoint, []byte("during pause"))

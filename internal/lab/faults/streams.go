@@ -44,9 +44,6 @@ type stream struct {
 
 	outbound, inbound []streamEvent
 	outboundSize      int
-	// isAwaitingPeer is set on a dialed stream until its first bytes arrive. The acceptor cannot
-	// apply a delay before it has identified the dialer, so until then the dialer applies it.
-	isAwaitingPeer bool
 	// hasReportedBacklog means that the machine expects an Advance once the backlog has drained.
 	hasReportedBacklog bool
 	isQueued           bool
@@ -85,7 +82,7 @@ func (table *streamTable) markQueued(connection *stream) {
 // Dial implements node.Network.
 func (emulator *Emulator) Dial(to fabric.Endpoint) node.ConnectionID {
 	connection := emulator.streams.addStream(to, emulator.options.Directory.findNode(to))
-	connection.isDialed, connection.isAwaitingPeer = true, true
+	connection.isDialed = true
 	emulator.sendEvent(connection.id, streamEvent{kind: openEvent})
 	return connection.id
 }
@@ -162,14 +159,11 @@ func (emulator *Emulator) isHeld(connection *stream, kind eventKind) bool {
 }
 
 func (emulator *Emulator) getStreamDelay(connection *stream, kind eventKind) time.Duration {
-	switch {
-	case kind == openEvent:
-		return 2 * emulator.options.Directory.getSiteDelay(emulator.self, connection.peer)
-	case connection.isAwaitingPeer:
-		return emulator.options.Directory.getSiteDelay(emulator.self, connection.peer)
-	default:
-		return emulator.getOutboundDelay(connection.peer)
+	delay := emulator.options.Directory.getSiteDelay(emulator.self, connection.peer)
+	if kind == openEvent {
+		return 2 * delay
 	}
+	return delay
 }
 
 func (emulator *Emulator) sendEvent(id node.ConnectionID, event streamEvent) {
@@ -348,12 +342,11 @@ func (emulator *Emulator) receiveEvent(now fabric.Instant, transportID node.Conn
 		}
 		return
 	}
-	delay := emulator.getInboundDelay(connection.peer)
-	if delay == 0 && len(connection.inbound) == 0 && !emulator.current.partitioned[connection.peer].isInbound {
+	if len(connection.inbound) == 0 && !emulator.current.partitioned[connection.peer].isInbound {
 		emulator.deliverEvent(now, connection, event)
 		return
 	}
-	event.due, event.data = now.Add(delay), slices.Clone(event.data)
+	event.due, event.data = now, slices.Clone(event.data)
 	connection.inbound = append(connection.inbound, event)
 	emulator.streams.markQueued(connection)
 }
@@ -390,7 +383,6 @@ func (emulator *Emulator) deliverEvent(now fabric.Instant, connection *stream, e
 	case openEvent:
 		emulator.machine.HandleConnect(now, connection.id, connection.remote)
 	case copiedDataEvent, sharedDataEvent:
-		connection.isAwaitingPeer = false
 		emulator.machine.HandleStream(now, connection.id, event.data)
 	case closeEvent:
 		connection.outbound, connection.outboundSize = nil, 0

@@ -95,7 +95,9 @@ func TestMovesPrecedeTheFill(t *testing.T) {
 	if state := s.getSegmentState(joining, largeVNI); state != node.SegmentFilling || s.getSwitchStatus(joining).IsSettled {
 		t.Fatalf("the joining switch has the state %d or is settled, expected a fill", state)
 	}
-	s.waitUntil(restartDeadline, "the fill has ended", func() bool { return s.getSegmentState(joining, largeVNI) == node.SegmentComplete })
+	s.waitUntil(restartDeadline, "every fill has ended", func() bool {
+		return !slices.ContainsFunc(s.layout.Switches, func(target topology.Node) bool { return s.getSegmentState(target, largeVNI) != node.SegmentComplete })
+	})
 	s.waitForLocation(0, residents[3], rackA)
 	if locations := s.listLocations(joining, residents[2]); !slices.Equal(locations, []fabric.RackID{rackC}) {
 		t.Errorf("the joining switch held a moved VM in the racks %v, expected only %d", locations, rackC)
