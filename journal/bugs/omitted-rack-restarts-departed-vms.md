@@ -1,0 +1,13 @@
+# A rack that one start has omitted restarts the entries of `vms` that had left
+
+Found by a tester (a model).
+
+**Promise:** H26, B3.
+
+**How it showed:** one entry is detached, and another migrates. The process starts without that rack, and then with it. The deleted VM is live again, and the address of the other returns to the former rack. The known issue says only that the rack's VMs are not connected.
+
+**Cause:** `resolveDormantRecords` [archives](../dormant-racks.md) the records of departures too. `importConfiguredVMs` then begins a new location epoch for each entry, which outranks the move.
+
+0.4 fails the script too, because it deletes the records. The code before 89e6f75a passes. Not fixed.
+
+**Test:** `test/bugs/storage/omitted_rack_restarts_departed_vms.py`.
