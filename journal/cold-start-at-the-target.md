@@ -57,7 +57,7 @@ Neither meets the deadlines. A serving reflector therefore replays again; runs 4
 ## A false alarm
 
 Run 7 had 26 `stale_overrides`. The 20 examples are of two VMs that left site 11 at 0.12 s, and whose old racks still answered probes at 0.5 to 1.1 s. That site's host had lost 28% of its time, and its rack processes had their events
-only 0.5 s after the start. So the lab had those VMs in two racks. The other six were not seen. A host should fail its run if it begins the load late; that is not built.
+only 0.5 s after the start. So the lab had those VMs in two racks. The other six were not seen. Such a host now [fails its run](bugs/lab-host-begins-load-late.md).
 
 ## The fan-out
 

@@ -46,9 +46,11 @@ func (m *member) handleWorkload(load *workload.Workload) {
 		if request.ClockError != 0 {
 			events = load.ScheduleEvents(request.ClockError)
 		}
-		return daemon.CallOnLoop(m.self, func(fabric.Instant) (api.Empty, error) {
+		return daemon.CallOnLoop(m.self, func(now fabric.Instant) (api.Empty, error) {
 			if request.ClockError != 0 {
-				load.SetEvents(events)
+				if err := load.SetEvents(now, request.At, events); err != nil {
+					return api.Empty{}, err
+				}
 			}
 			load.StartLoad(request.At, request.WallClock)
 			return api.Empty{}, nil

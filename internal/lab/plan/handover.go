@@ -37,14 +37,14 @@ const (
 	PhaseDeparture
 )
 
-// ScheduleHandovers returns the events in order of execution, for rack processes whose clocks are
-// each wrong by up to clockError. With an error, a VM leaves on time and arrives, or is deleted,
-// later by the most that two clocks can differ. So it is never in two racks at once, and no node's
-// log shows an event before the plan does. A move waits for the same VM's previous arrival.
-func (plan *Plan) ScheduleHandovers(clockError time.Duration) []Handover {
-	handovers := make([]Handover, 0, len(plan.Events))
+// ScheduleHandovers returns the events for which isSelected is true, in order of execution, for rack
+// processes whose clocks are each wrong by up to clockError. With an error, a VM leaves on time and
+// arrives, or is deleted, later by the most that two clocks can differ. So it is never in two racks at
+// once, and no node's log shows an event before the plan does. A move waits for the same VM's previous arrival.
+func (plan *Plan) ScheduleHandovers(clockError time.Duration, isSelected func(Event) bool) (handovers []Handover) {
 	completedAt := map[topology.VMID]time.Duration{}
 	for _, event := range plan.Events {
+		previousCount := len(handovers)
 		if event.IsPrepared {
 			handovers = append(handovers,
 				Handover{Event: event, Due: max(event.At-preparationLead, completedAt[event.VM]), Phase: PhasePreparation},
@@ -59,6 +59,9 @@ func (plan *Plan) ScheduleHandovers(clockError time.Duration) []Handover {
 			completedAt[event.VM] = due
 		}
 		handovers = append(handovers, Handover{Event: event, Due: due})
+		if !isSelected(event) {
+			handovers = handovers[:previousCount]
+		}
 	}
 	slices.SortStableFunc(handovers, func(a, b Handover) int { return cmp.Compare(a.Due, b.Due) })
 	return handovers

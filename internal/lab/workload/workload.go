@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -101,16 +102,22 @@ func (workload *Workload) describeVM(id topology.VMID, at time.Duration) config.
 // ScheduleEvents returns the local events for rack processes whose clocks are each wrong by up to clockError. It reads
 // only constant state, and takes too long for the event loop in a large plan.
 func (workload *Workload) ScheduleEvents(clockError time.Duration) []plan.Handover {
-	return slices.Clone(slices.DeleteFunc(workload.plan.ScheduleHandovers(clockError), func(event plan.Handover) bool {
-		return !workload.localRacks[event.From] && !workload.localRacks[event.To]
-	}))
+	return workload.plan.ScheduleHandovers(clockError, func(event plan.Event) bool {
+		return workload.localRacks[event.From] || workload.localRacks[event.To]
+	})
 }
 
-// SetEvents takes a result of ScheduleEvents. It has no effect after StartLoad.
-func (workload *Workload) SetEvents(events []plan.Handover) {
-	if workload.loadStart == 0 {
-		workload.events = events
+// SetEvents takes a result of ScheduleEvents. It has no effect after StartLoad. It fails after start, because
+// other hosts then already run the VMs that have not left this one.
+func (workload *Workload) SetEvents(now, start fabric.Instant, events []plan.Handover) error {
+	if workload.loadStart != 0 {
+		return nil
 	}
+	if now > start {
+		return fmt.Errorf("scheduled the events %v after the start of the load", now.Sub(start))
+	}
+	workload.events = events
+	return nil
 }
 
 // StartLoad starts the plan at start, which may be in the future. A managed VM's sequence number

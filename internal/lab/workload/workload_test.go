@@ -211,3 +211,15 @@ func TestManualMoveAndPing(t *testing.T) {
 		t.Errorf("got %+v, expected one delivered packet", received)
 	}
 }
+
+func TestEventsAreRefusedAfterStartOfLoad(t *testing.T) {
+	_, processes := startProcesses(t)
+	p := processes[0]
+	events := p.workload.ScheduleEvents(time.Millisecond)
+	if err := p.workload.SetEvents(p.Now, p.Now-1, events); err == nil {
+		t.Error("SetEvents succeeded after the start")
+	}
+	if err := p.workload.SetEvents(p.Now, p.Now+1, events); err != nil || !slices.Equal(p.workload.events, events) {
+		t.Errorf("SetEvents before the start returned %v, and kept %d of %d events", err, len(p.workload.events), len(events))
+	}
+}
