@@ -3,12 +3,11 @@
 A model compiled this from `docs/known-issues.md`, `test/bugs/EXPECTED_FAILURES.tsv` and a search of `bugs/` for remainders.
 Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script of `test/bugs`, and a bare name is a scenario of `open/` or `internal/lab/sim/testdata/large`.
 
-## A reused VNI or rack ID can join two tenants
+## A reused VNI can join two tenants
 
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A cut-off rack revives a removed subnet | | [found by reading](lost-networks.md#what-it-does-not-cover); no script was written |
-| A new rack gets a retired rack's VMs | | [found by reading](dormant-racks.md); it needs an identity of a rack beyond its ID |
 | A frame in a socket or the underlay outlives its tenant | | reasoned, not shown: [a unicast has no send time](bugs/egress-queue-leaks-to-next-tenant.md#the-other-queues), and its header no room for one |
 
 ## An address can be missing or outdated

@@ -74,6 +74,10 @@ func (machine *testMachine) killProcess() {
 
 func (machine *testMachine) restartProcess() {
 	machine.t.Helper()
+	machine.requireNoError(machine.tryRestart())
+}
+
+func (machine *testMachine) tryRestart() error {
 	machine.killProcess()
 	environment := racktest.NewHarness(machine.t, machine.settings).GetEnvironment()
 	environment.Now, environment.WallClock = machine.getNow(), racktest.WallClock.Add(time.Since(machine.createdAt))
@@ -81,8 +85,10 @@ func (machine *testMachine) restartProcess() {
 	process, err := agenttest.StartProcess(agent.Options{
 		Host: machine.host, Settings: machine.settings, GetNow: machine.getNow, Devices: &machine.devices, Logger: slog.New(slog.DiscardHandler),
 	}, machine.disk)
-	machine.requireNoError(err)
-	machine.process = process
+	if err == nil {
+		machine.process = process
+	}
+	return err
 }
 
 func (machine *testMachine) runFor(duration time.Duration) {

@@ -48,8 +48,11 @@ func (agent *Agent) MarkUnlisted(next config.RackHost) {
 	}
 }
 
-// Reconfigure runs on the loop. It forgets the VMs of each rack that leaves the process, and decides on the stored ones of each that joins.
+// Reconfigure runs on the loop. It forgets the VMs of each rack that leaves the process, and restores the records of each that joins.
 func (agent *Agent) Reconfigure(now fabric.Instant, settings config.RackHost) error {
+	if err := agent.checkRetiredRacks(settings); err != nil {
+		return err
+	}
 	if err := agent.host.Reconfigure(now, settings); err != nil {
 		return err
 	}
@@ -91,9 +94,18 @@ func (agent *Agent) CheckSuccessor(running, next config.RackHost) error {
 	return errors.Join(agent.checkRacksRemain(next), agent.checkStoreIsFound(running, next))
 }
 
+// CheckRestartSettings refuses settings with which Start would fail.
+func (agent *Agent) CheckRestartSettings(next config.RackHost) error {
+	ids := collectRackIDs(next)
+	records := agent.store.CopyRecords(func(key string) bool { return isRetirementKey(key) || !ids[getRecordRack(key)] })
+	applyRetirements(records, next)
+	return checkOmittedRacks(records, next)
+}
+
 func (agent *Agent) checkRacksRemain(next config.RackHost) (refusal error) {
 	ids := collectRackIDs(next)
 	err := agent.loop.Do(func(fabric.Instant) {
+		refusal = agent.checkRetiredRacks(next)
 		for name, attached := range agent.attachments {
 			if attached.device != nil && !ids[name.Rack] {
 				refusal = fmt.Errorf("racks lacks rack %d, whose VMs have devices: migrate or detach them first", name.Rack)

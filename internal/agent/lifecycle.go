@@ -32,6 +32,11 @@ func Start(options Options) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
+	changes := applyRetirements(records, options.Settings)
+	if err := checkOmittedRacks(records, options.Settings); err != nil {
+		store.Close()
+		return nil, err
+	}
 	agent := &Agent{
 		loop: options.Loop, getNow: options.GetNow, devices: options.Devices, logger: options.Logger, host: options.Host,
 		store: store, changes: changeSet{counts: map[api.VMName]int{}}, configured: listConfiguredVMs(options.Settings),
@@ -40,8 +45,7 @@ func Start(options Options) (*Agent, error) {
 	agent.Local = LocalMigrator{agent}
 	agent.host.SetChangeObserver(agent.observeChange)
 	agent.rackIDs = collectRackIDs(options.Settings)
-	changes := (restorer{agent}).resolveDormantRecords(records, nil, agent.rackIDs)
-	store.PutAll(changes)
+	(restorer{agent}).saveRetirements(changes)
 	if (restorer{agent}).restoreRecords(records); (restorer{agent}).importConfiguredVMs(records) > 0 || len(changes) > 0 {
 		// A location epoch that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.
 		_ = store.Flush(context.Background())

@@ -66,7 +66,7 @@ func (host RackHost) MergeReloadable(next RackHost) RackHost {
 			racks[index].VMs = running.VMs
 		}
 	}
-	host.Racks, host.UnderlayMTU, host.IsInsecure = racks, next.UnderlayMTU, next.IsInsecure
+	host.Racks, host.RetiredRacks, host.UnderlayMTU, host.IsInsecure = racks, next.RetiredRacks, next.UnderlayMTU, next.IsInsecure
 	host.mergeSealing(next.Process, host.TLS == next.TLS)
 	return host
 }

@@ -63,6 +63,8 @@ func (host RackHost) KeepRemoved(running RackHost) RackHost {
 	}
 	host.Racks = appendMissing(host.Racks, running.Racks, func(rack, other Rack) bool { return rack.ID == other.ID })
 	for index := listedRackCount; index < len(host.Racks); index++ {
+		// Beside its retirement, the kept rack would be a new one.
+		host.RetiredRacks = slices.DeleteFunc(slices.Clone(host.RetiredRacks), func(retired RetiredRack) bool { return retired.ID == host.Racks[index].ID })
 		host.Racks[index].VMs = slices.DeleteFunc(slices.Clone(host.Racks[index].VMs), func(vm VM) bool {
 			return listedMACs[fabric.Key{VNI: vm.VNI, MAC: vm.MAC}] || listedIPs[ipKey{vm.VNI, vm.IP}]
 		})

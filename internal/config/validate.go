@@ -188,7 +188,22 @@ func (host *RackHost) Validate(newError ErrorFunc) error {
 			check.requireVM(fmt.Sprintf("%s.vms[%d]", path, vmIndex), vm)
 		}
 	}
+	for index, retired := range host.RetiredRacks {
+		check.requireRetiredRack(fmt.Sprintf("retired_racks[%d]", index), retired)
+	}
 	return check.err
+}
+
+// Validate checks the entry of retired_racks at path.
+func (retired RetiredRack) Validate(path string, newError ErrorFunc) error {
+	check := newValidator(newError)
+	check.requireRetiredRack(path, retired)
+	return check.err
+}
+
+func (check *validator) requireRetiredRack(path string, retired RetiredRack) {
+	check.requireRackID(path+".id", retired.ID)
+	check.require(!retired.Time.IsZero(), path+".time", "required: expected the time of the retirement, such as 2027-01-10T18:00:00Z")
 }
 
 func (check *validator) requireVM(path string, vm VM) {

@@ -71,7 +71,14 @@ func (process *process) startAgent(host *rack.Host, settings config.RackHost) (s
 	reloader := handleReload(process, settings, config.LoadRackHost, vmAgent.Reconfigure)
 	reloader.observeInstall, reloader.checkSuccessor = vmAgent.MarkUnlisted, vmAgent.CheckSuccessor
 	checkNextStart := process.checkNextStart
-	process.checkNextStart = func() error { return errors.Join(vmAgent.CheckRestart(), checkNextStart()) }
+	process.checkNextStart = func() error {
+		err := errors.Join(vmAgent.CheckRestart(), checkNextStart())
+		// Only a start needs this, since a reload deletes the records of the racks that it removes.
+		if next, loadErr := config.LoadRackHost(settings.Path); err == nil && loadErr == nil {
+			return vmAgent.CheckRestartSettings(next)
+		}
+		return err
+	}
 	return func() {
 		// If the loop has not started, this ends the calls that wait for it.
 		process.driver.Release()

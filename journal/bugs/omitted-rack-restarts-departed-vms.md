@@ -8,6 +8,8 @@ Found by a tester (a model).
 
 **Cause:** `resolveDormantRecords` [archives](../dormant-racks.md) the records of departures too. `importConfiguredVMs` then begins a new location epoch for each entry, which outranks the move.
 
-0.4 fails the script too, because it deletes the records. The code before 89e6f75a passes. Not fixed.
+0.4 fails the script too, because it deletes the records. The code before 89e6f75a passes.
+
+**Fix:** [nothing is archived any more](../dormant-racks.md), so the records of departures return with their rack. `TestStartWithoutRackKeepsDepartedVMAway` shows it too.
 
 **Test:** `test/bugs/storage/omitted_rack_restarts_departed_vms.py`.

@@ -10,6 +10,6 @@
 
 0.4 passes the script, so this is a regression.
 
-**Fix:** only the correction of a mistyped ID restores the records; see [the decision](../dormant-racks.md). `TestReusedRackIDRestoresNoVM` shows it too.
+**Fix:** the retirement is in the process's file, and deletes the records; see [the decision](../dormant-racks.md). `TestReusedRackIDRestoresNoVM` shows it too.
 
 **Test:** `test/bugs/storage/readded_rack_reconnects_former_tenant.py`.

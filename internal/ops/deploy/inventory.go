@@ -52,6 +52,7 @@ type Inventory struct {
 	Reflectors    []routeReflector `yaml:"reflectors"`
 	Switches      []edgeSwitch     `yaml:"switches"`
 	RackProcesses []rackProcess    `yaml:"rack_processes"`
+	RetiredRacks  []retiredRack    `yaml:"retired_racks"`
 
 	// text is the content for the file at path, and loadedText what that had when it was read.
 	path             string
@@ -138,6 +139,7 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 		source.switchIndexes[node.Router.Name] = index
 	}
 	check.requireRackProcesses(source)
+	check.requireRetiredRacks(source)
 	check.requireSpeakers(source)
 	check.requireLimits(source)
 	return source, check.err

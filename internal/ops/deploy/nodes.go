@@ -128,11 +128,13 @@ func (source *Inventory) buildNodes() []memberConfig {
 		switches[index].ApplyDefaults()
 		nodes = append(nodes, memberConfig{Member: member, settings: &switches[index]})
 	}
+	retiredRacks := source.indexRetiredRacks()
 	for _, entry := range source.RackProcesses {
 		member := members[len(nodes)]
 		host := &config.RackHost{
 			Process: source.buildProcess(member), TLS: source.buildTLS(member), DataDir: source.getDataDirectory(member), UnderlayMTU: source.UnderlayMTU,
-			IsInsecure: source.IsInsecure && !member.Listen.IP.Addr().IsLoopback(),
+			IsInsecure:   source.IsInsecure && !member.Listen.IP.Addr().IsLoopback(),
+			RetiredRacks: slices.Concat(retiredRacks[entry.Listen.String()], retiredRacks[everyProcess]),
 		}
 		for rackIndex, current := range entry.Racks {
 			settings := config.Rack{ID: current.ID, VMs: current.VMs}

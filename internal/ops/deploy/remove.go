@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -19,6 +20,9 @@ const mergeKey = "<<"
 type Removal struct {
 	Names []string
 	Racks []fabric.RackID
+	// RetiredAt, unless zero, lists Racks under retired_racks. Those that the inventory lacks are listed only with HasRecords.
+	RetiredAt  time.Time
+	HasRecords bool
 }
 
 // Remove returns the inventory without the entries of removal and the references to them, or source itself
@@ -32,8 +36,11 @@ func (source *Inventory) Remove(removal Removal) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	remaining := source
-	if source.editTree(document.Content[0], removal) {
+	remaining, retired := source, source.listRetiredRacks(removal)
+	if source.editTree(document.Content[0], removal) || len(retired) > 0 {
+		if err := appendRetiredRacks(document.Content[0], retired); err != nil {
+			return nil, err
+		}
 		var text bytes.Buffer
 		encoder := yaml.NewEncoder(&text)
 		encoder.SetIndent(2)

@@ -62,7 +62,8 @@ func (f *Fabric) PlanRetirement(ctx context.Context, names []string, racks []fab
 	}
 	if f.Inventory != nil {
 		var err error
-		if plan.Remaining, err = plan.openRemaining(deploy.Removal{Names: plan.Nodes, Racks: plan.Racks}); err != nil {
+		removal := deploy.Removal{Names: plan.Nodes, Racks: plan.Racks, RetiredAt: time.Now(), HasRecords: plan.RetireResult != api.RetireResult{}}
+		if plan.Remaining, err = plan.openRemaining(removal); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,43 @@
+"""Rack 3, which shares the process racks-1 with other racks, and has VMs at its retirement."""
+
+import time
+
+from harness.deployment import require_condition
+from harness.tap_guests import Guest
+from harness.testbed import VNI
+
+
+def start_with_rack_3(fabric, *empty_rack_ids):
+    """Return the rack entries of racks-1, a guest of rack 3, and the MAC of a VM there without a device."""
+    fabric.build_inventory({1: [1], 2: [2]}, tombstone_retention="2s")
+    racks = fabric.inventory["rack_processes"][0]["racks"]
+    racks += [{"id": rack, "switches": ["leaf-1"]} for rack in (*empty_rack_ids, 3)]
+    fabric.write_inventory()
+    fabric.start_fabric()
+    guest = Guest(1).attach_device(fabric, 3, "racks-1")
+    mac = fabric.call_api("racks-1", "vm/attach", {"rack": 3, "vni": VNI, "mac": "02:00:00:00:00:07", "ip": "10.1.0.7", "managed": True})["mac"]
+    require_condition(lambda: fabric.get_rack(guest.mac) == fabric.get_rack(mac) == 3, "both VMs are in rack 3")
+    return racks, guest, mac
+
+
+def retire_rack_3(fabric, *macs):
+    fabric.stop_nodes("racks-1")
+    time.sleep(2)
+    fabric.run_evpn("retire --rack 3 -i inventory.yaml")
+    require_condition(lambda: not any(fabric.get_rack(mac) for mac in macs), "the retirement has withdrawn the addresses")
+
+
+def edit_inventory(fabric):
+    """Write the entries of fabric.inventory, and keep what 'retire' has appended to the file."""
+    appended = "".join(fabric.read_file("inventory.yaml").partition("retired_racks:")[1:])
+    fabric.write_inventory()
+    fabric.write_file("inventory.yaml", fabric.read_file("inventory.yaml") + appended)
+
+
+def check_vms_stay_withdrawn(fabric, former_guest, former_mac, next_guest):
+    fabric.run_evpn("config apply -i inventory.yaml", 0)
+    fabric.wait_until_settled()
+    time.sleep(5)
+    counts = [sum(sender.can_reach(receiver) for _ in range(20)) for sender, receiver in ((former_guest, next_guest), (next_guest, former_guest))]
+    fabric.check_equal("datagrams from the former tenant to the next, and back", counts, [0, 0])
+    fabric.check_equal("rack of the VM without a device", fabric.get_rack(former_mac), None)
