@@ -8,6 +8,8 @@ Found by a tester (a model).
 
 **Cause:** a backup has no [`HISTORY`](second-start-before-mount-discards-reflector-store.md), and keeps the commit number of the reflector that made it. If that one had started later, the number exceeds every one of the disk, which `Store.openForCommits` thus takes for an earlier state.
 
-0.4 passes the script, so this is a regression. Not fixed.
+0.4 passes the script, so this is a regression.
+
+**Fix:** in a restored backup, every number below its own is a gap. I first did that for any store without a valid `HISTORY`. The model test refused it: after a damaged file, a disk that returned in an earlier state was never rewritten. `TestStoreOfLateMountIsNotReplaced` shows it too.
 
 **Test:** `test/bugs/storage/late_mount_after_restore_discards_store.py`.

@@ -250,13 +250,23 @@ func TestCheckRestartRefusesOnlyWhatStopsTheNextProcess(t *testing.T) {
 }
 
 func TestStoreOfLateMountIsNotReplaced(t *testing.T) {
-	for _, test := range []struct{ hiddenCount, restartCount int }{{0, 0}, {2, 0}, {0, 1}, {2, 1}, {0, 3}} {
+	for _, test := range []struct {
+		hiddenCount, restartCount int
+		isRestored                bool
+	}{{0, 0, false}, {2, 0, false}, {0, 1, false}, {2, 1, false}, {0, 3, false}, {0, 0, true}, {0, 2, true}} {
 		directory, late, expected := t.TempDir(), t.TempDir(), newModel(9)
 		store, _ := openStore(t, directory, Options{})
 		expected.commitBatches(t, store, test.hiddenCount)
 		requireNoError(t, store.Close())
 		store, _ = openStore(t, late, Options{})
 		requireNoError(t, errors.Join(store.commitAndWait(expected.buildRewrite(expected.generateBatch().Metadata)), store.Close()))
+		if test.isRestored {
+			// The backup is of a reflector that has started later.
+			store, _ = openStore(t, t.TempDir(), Options{})
+			requireNoError(t, errors.Join(store.commitAndWait(&node.StoreBatch{}), os.RemoveAll(directory), store.Snapshot(directory), store.Close()))
+			store, _ = openStore(t, directory, Options{})
+			requireNoError(t, errors.Join(store.MarkBackup(0), store.Close()))
+		}
 		for range test.restartCount {
 			store, _ = openStore(t, directory, Options{})
 			requireNoError(t, errors.Join(store.commitAndWait(&node.StoreBatch{}), store.Close()))

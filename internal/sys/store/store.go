@@ -257,6 +257,10 @@ func (store *Store) readDatabase(deliver func(part Contents)) error {
 	if err != nil {
 		return db.closeAfterError(err)
 	}
+	if db.metadata.IsBackup && len(history) == 0 {
+		// It has the number of the reflector that made it, and includes no earlier commit of this one.
+		history = commitHistory{{0, db.commitNumber}}
+	}
 	summary, err := db.scanRecords(deliver)
 	if err := db.closeAfterError(err); err != nil {
 		return err
