@@ -88,8 +88,10 @@ type migrationOwner struct {
 	*Agent
 	name api.VMName
 	open openMigration
-	// firstBusyAt and lastBusyAt are the first and the last attempt to return the VM that has failed, or zero.
+	// firstBusyAt and lastBusyAt are the first and the last attempt to return the VM or to open its device that has failed, or zero.
 	firstBusyAt, lastBusyAt time.Time
+	// wasDeviceFree ends the calls of probeDevice.
+	wasDeviceFree bool
 }
 
 func (agent *Agent) ownMigration(name api.VMName, open openMigration) {
@@ -129,7 +131,26 @@ func (owner *migrationOwner) reviewOffer(snapshot *vmSnapshot) {
 		// Nothing would make this VM yield to an attach that is still on its way.
 	case record != nil && record.Sequence != 0 && !record.IsElsewhere, age < maxUnverifiedOfferAge && (record != nil || owner.firstBusyAt.IsZero()):
 		owner.returnVM(last)
+	case hasDevice(&last.VM) && !owner.wasDeviceFree:
+		owner.probeDevice(last)
 	}
+}
+
+// probeDevice collects the evidence of wasDeviceTaken while the VM may not return.
+func (owner *migrationOwner) probeDevice(last *savedVM) {
+	if probed := (&attachment{origin: *last}); owner.reopenDevice(probed, owner.devices.Open) == nil {
+		owner.wasDeviceFree = true
+		probed.device.Revert()
+	} else if owner.checkLocation(last) == nil {
+		owner.recordBusyDevice()
+	}
+}
+
+func (owner *migrationOwner) recordBusyDevice() (isFirst bool) {
+	if owner.lastBusyAt, isFirst = time.Now(), owner.firstBusyAt.IsZero(); isFirst {
+		owner.firstBusyAt = owner.lastBusyAt
+	}
+	return isFirst
 }
 
 // hasDestinationHosted reports whether the device shows an attach that has succeeded, which a partition may hide from the table.
@@ -174,8 +195,7 @@ func (owner *migrationOwner) returnVM(last *savedVM) {
 	attributes := []any{"rack", owner.name.Rack, "vni", owner.name.VNI, "mac", owner.name.MAC, "to_rack", owner.open.Offer.Rack}
 	if err == nil {
 		owner.logger.Warn("a migration was neither committed nor aborted; its VM has returned", attributes...)
-	} else if owner.lastBusyAt = time.Now(); owner.firstBusyAt.IsZero() {
-		owner.firstBusyAt = owner.lastBusyAt
+	} else if owner.recordBusyDevice() {
 		owner.logger.Warn("a migration was neither committed nor aborted, and its VM cannot return yet", append(attributes, "error", err)...)
 	}
 }

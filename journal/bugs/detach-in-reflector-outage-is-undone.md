@@ -8,6 +8,9 @@ Found by a tester (a model).
 
 **Cause:** without an answer of a switch, `migrationOwner.reviewOffer` tries the device only once. So `lastBusyAt` stays at `firstBusyAt`, and [the evidence](detach-at-cut-off-destination-is-undone.md) never arises.
 
-0.4 passes the script, so this is a regression. Not fixed.
+0.4 passes the script, so this is a regression.
+
+**Fix:** while the VM may not return, each review opens the device and reverts that, until it has been free once. Reading the carrier instead would have no effect on the device, but it counts the 2 s for which a failed attach offers the descriptor,
+and that guest would end in no rack. `TestSourceWithoutSwitchNoticesTakenDevice` shows it too.
 
 **Test:** `test/bugs/clients/detach_in_reflector_outage_is_undone.py`.
