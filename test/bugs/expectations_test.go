@@ -23,6 +23,8 @@ var isEnabled = flag.Bool("bugs", false, "run the scripts and scenarios, which n
 type expectedFailure struct {
 	// isIntermittent permits a pass.
 	isIntermittent bool
+	// maxFailedStreams limits the timing streams in which a scenario fails.
+	maxFailedStreams int
 	// maxCounts has the counters of a scenario that may be above zero, each with its limit in one run.
 	maxCounts map[report.Violation]int
 }
@@ -50,23 +52,38 @@ func readRows(t *testing.T, path string) [][]string {
 	return rows[1:]
 }
 
+// parseLimit splits NAME<=COUNT. The limit of a plain NAME is math.MaxInt.
+func parseLimit(t *testing.T, text string) (name string, limit int) {
+	t.Helper()
+	name, count, hasLimit := strings.Cut(text, "<=")
+	if !hasLimit {
+		return name, math.MaxInt
+	}
+	limit, err := strconv.Atoi(count)
+	if err != nil {
+		t.Fatalf("EXPECTED_FAILURES.tsv has %q, expected NAME<=COUNT", text)
+	}
+	return name, limit
+}
+
 // readExpectedFailures returns the rows by their path, which is relative to repositoryRoot.
 func readExpectedFailures(t *testing.T) map[string]expectedFailure {
 	t.Helper()
 	failures := map[string]expectedFailure{}
 	for _, row := range readRows(t, "EXPECTED_FAILURES.tsv") {
-		path, frequency, counters := row[0], row[1], row[2]
+		path, counters := row[0], row[2]
+		frequency, maxFailedStreams := parseLimit(t, row[1])
 		if frequency != "always" && frequency != "intermittent" {
 			t.Fatalf("%s has the frequency %q, expected always or intermittent", path, frequency)
 		}
-		failure := expectedFailure{isIntermittent: frequency == "intermittent", maxCounts: map[report.Violation]int{}}
+		failure := expectedFailure{isIntermittent: frequency == "intermittent", maxFailedStreams: maxFailedStreams, maxCounts: map[report.Violation]int{}}
+		if failure.isIntermittent && filepath.Dir(path) == openDirectory && maxFailedStreams == math.MaxInt {
+			t.Fatalf("%s has the frequency %q, expected intermittent<=STREAM_COUNT", path, row[1])
+		}
 		for counter := range strings.FieldsSeq(strings.TrimPrefix(counters, "-")) {
-			name, limit, hasLimit := strings.Cut(counter, "<=")
-			maxCount, err := strconv.Atoi(limit)
-			if !hasLimit {
-				maxCount = math.MaxInt
-			} else if err != nil {
-				t.Fatalf("%s has the counter %q, expected NAME or NAME<=COUNT", path, counter)
+			name, maxCount := parseLimit(t, counter)
+			if maxCount == math.MaxInt {
+				t.Fatalf("%s has the counter %q, expected NAME<=COUNT", path, counter)
 			}
 			failure.maxCounts[report.Violation(name)] = maxCount
 		}

@@ -43,6 +43,7 @@ func TestScenarios(t *testing.T) {
 				streamCount = 1
 			}
 			var failedRuns []string
+			failedStreamCount := 0
 			for stream := range streamCount {
 				source, err := scenario.LoadFile(filepath.Join(repositoryRoot, path))
 				if err != nil {
@@ -52,13 +53,18 @@ func TestScenarios(t *testing.T) {
 				if result.Err != nil {
 					t.Fatalf("timing stream %d: %v", stream, result.Err)
 				}
-				for _, violation := range result.ListFailures() {
+				violations := result.ListFailures()
+				failedStreamCount += min(len(violations), 1)
+				for _, violation := range violations {
 					count, maxCount := result.Report.Violations[violation], failures[path].maxCounts[violation]
 					failedRuns = append(failedRuns, fmt.Sprintf("%d: %s=%d", stream, violation, count))
 					if count > maxCount {
 						t.Errorf("timing stream %d has %s=%d, expected at most %d", stream, violation, count, maxCount)
 					}
 				}
+			}
+			if failure, isListed := failures[path]; isListed && failedStreamCount > failure.maxFailedStreams {
+				t.Errorf("%d timing streams fail, expected at most %d", failedStreamCount, failure.maxFailedStreams)
 			}
 			checkOutcome(t, failures, path, len(failedRuns) > 0, "timing streams "+strings.Join(failedRuns, ", "))
 		})
