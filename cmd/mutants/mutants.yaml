@@ -665,6 +665,21 @@
   new: "_ = keys"
   focus: on_demand
   violation: final_mismatches
+- name: absent-feed-misses-a-resolved-key
+  file: internal/replication/replica/client_lookups.go
+  old: "case f.isUsable():"
+  new: "case !f.isUsable():"
+  test: internal/lab/sim TestReturningFeedIsAskedForMissedKeys
+- name: closed-session-loses-its-lookups
+  file: internal/replication/replica/client_feeds.go
+  old: "f.requests.requeueSent()"
+  new: "f.requests = keyRequests{}"
+  test: internal/lab/sim TestReturningFeedIsAskedForMissedKeys
+- name: too-many-missed-keys-are-dropped
+  file: internal/replication/replica/client_requests.go
+  old: "f.addRequest(keys.VNI, repairRequest)"
+  new: "_ = imported"
+  test: internal/lab/sim TestReturningFeedIsAskedForMissedKeys
 - name: lookup-needs-no-coverage
   file: internal/replication/replica/client_lookups.go
   old: "if !c.isCovered(l.answered) {"

@@ -4,6 +4,7 @@
 
 **Cause,** by the tester's reading: a switch forgets absent keys without telling its reflectors, and `addToFilter` has a bound per switch and tenant segment, but none in total.
 
-**Not fixed,** and not attempted yet.
+**Fix:** a switch counts the absent MACs and unused IPs that it forgets. Once they exceed its records, it sends a Selection, which replaces the filter. So a filter holds at most about twice
+the switch's records plus its cache of absent keys, and the Selections cost a constant per forgotten key. A message that lists the forgotten keys was not needed, and a filter of hashes could not remove them safely.
 
-**Test:** `limits/missed_lookups_grow_reflectors`, an expected failure.
+**Tests:** `limits/missed_lookups_grow_reflectors`, `TestForgottenKeysReplaceTheFilters`.

@@ -35,8 +35,9 @@ type Keys struct {
 // Selection qualifies the next Subscribe for its tenant segment. That gets a partial answer, with the records of Keys.
 type Selection struct {
 	Keys
-	// IsFill asks for the whole table instead, at a limited rate.
-	IsFill bool
+	// IsFill asks for the whole table instead, at a limited rate, which is higher with IsUrgent. A starting switch sets that, because its
+	// links have the lowest rank until its fills end.
+	IsFill, IsUrgent bool
 }
 
 // Lookup asks for the current records of Keys. They are sent as changes, followed by a LookupComplete.
@@ -67,18 +68,18 @@ func (output writer) putLookupMessage(message Message) (_ writer, isEncoded bool
 	case *LookupPolicy:
 		return output.begin(subtypeLookupPolicy).putInteger(uint64(message.Threshold), 4).putBool(message.IsOnDemand).end(), true
 	case *Selection:
-		return output.putKeys(subtypeSelection, message.Keys, message.IsFill), true
+		return output.putKeys(subtypeSelection, message.Keys, message.IsFill, message.IsUrgent), true
 	case *Lookup:
-		return output.putKeys(subtypeLookup, message.Keys, false), true
+		return output.putKeys(subtypeLookup, message.Keys), true
 	case *LookupComplete:
-		return output.putKeys(subtypeLookupComplete, message.Keys, false), true
+		return output.putKeys(subtypeLookupComplete, message.Keys), true
 	case *HostingRacks:
 		return output.putHostingRacks(message), true
 	}
 	return output, false
 }
 
-func (output writer) putKeys(kind subtype, keys Keys, isFill bool) writer {
+func (output writer) putKeys(kind subtype, keys Keys, flags ...bool) writer {
 	for isFirst := true; isFirst || len(keys.MACs)+len(keys.IPs) > 0; isFirst = false {
 		macCount, ipCount := min(len(keys.MACs), maxKeyCount), min(len(keys.IPs), maxKeyCount)
 		output = output.begin(kind).putInteger(uint64(keys.VNI), 3).putInteger(uint64(macCount), 2)
@@ -89,8 +90,8 @@ func (output writer) putKeys(kind subtype, keys Keys, isFill bool) writer {
 		for _, ip := range keys.IPs[:ipCount] {
 			output.buffer = append(output.buffer, ip[:]...)
 		}
-		if kind == subtypeSelection {
-			output = output.putBool(isFill)
+		for _, flag := range flags {
+			output = output.putBool(flag)
 		}
 		output, keys.MACs, keys.IPs = output.end(), keys.MACs[macCount:], keys.IPs[ipCount:]
 	}
@@ -128,7 +129,7 @@ func (storage *lookupStorage) readLookupMessage(input *reader, kind subtype) Mes
 		return &storage.lookupPolicy
 	case subtypeSelection:
 		input.readKeys(&storage.selection.Keys)
-		storage.selection.IsFill = input.readBool()
+		storage.selection.IsFill, storage.selection.IsUrgent = input.readBool(), input.readBool()
 		return &storage.selection
 	case subtypeLookup:
 		input.readKeys(&storage.lookup.Keys)

@@ -104,6 +104,7 @@ func TestMovesPrecedeTheFill(t *testing.T) {
 	}
 
 	// A starting switch serves before its fill ends, but other switches prefer its sibling until then.
+	s.parameters.FillRate = 25 // The fills of a starting switch have 40 times that.
 	s.killNodes(joining)
 	s.runFor(moveDeadline)
 	s.startNodes(joining)
@@ -121,6 +122,76 @@ func TestMovesPrecedeTheFill(t *testing.T) {
 		t.Errorf("the restarted switch has the state %d or is a next hop, expected a fill", state)
 	}
 	s.waitUntil(restartDeadline, "the restarted switch is a next hop", isNextHop)
+}
+
+func TestStartingSwitchIsFilledAtOnce(t *testing.T) {
+	t.Parallel()
+	s, residents := startLargeSegment(t, config.ImportLocal)
+	for index := range 4000 {
+		s.createVM(newVM(largeVNI, 100+index, true), rackC)
+	}
+	s.moveVM(residents[0], rackA, rackB)
+	s.runFor(2 * moveDeadline)
+	s.parameters.FillRate = 1000
+	restarted := s.layout.Switches[1]
+	s.killNodes(restarted)
+	s.startNodes(restarted)
+	s.waitUntil(moveDeadline, "the fill has ended", func() bool { return s.getSegmentState(restarted, largeVNI) == node.SegmentComplete })
+}
+
+// A reflector keeps the filter of a closed session. The key that is resolved without it must enter that filter afterwards.
+func TestReturningFeedIsAskedForMissedKeys(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isAskedBeforeClose bool
+		absentKeyCount     int
+	}{"resolved in its absence": {}, "unanswered": {isAskedBeforeClose: true}, "too many": {absentKeyCount: 20_000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, residents := startLargeSegment(t, config.ImportOnDemand)
+			sender, returning, other := newVM(largeVNI, 100, true), s.layout.Reflectors[0], s.layout.Reflectors[1]
+			switches := []topology.Node{s.layout.Switches[1], s.layout.Switches[3]}
+			s.createVM(sender, rackB)
+			// A rack's first address would pass every filter.
+			s.createVM(newVM(largeVNI, 101, true), rackC)
+			s.runFor(3 * moveDeadline)
+			cutOff := func(reflector topology.Node) func() {
+				return s.addCondition(faults.Fault{Kind: faults.Partition, Plane: faults.ControlPlane, From: []fabric.RouterID{reflector.RouterID}}, switches...)
+			}
+			heal := cutOff(returning)
+			if !test.isAskedBeforeClose {
+				s.runFor(3 * moveDeadline)
+			}
+			s.sendUnicast(sender, rackB, residents[0].MAC)
+			s.sendToAbsentKeys(sender, rackB, test.absentKeyCount)
+			s.runFor(3 * moveDeadline)
+			switches = slices.DeleteFunc(switches, func(target topology.Node) bool { _, isKnown := s.getRecord(target, residents[0]); return !isKnown })
+			lookupCount := s.getReflectorStatus(returning).Counters.Lookups
+			heal()
+			s.runFor(3 * moveDeadline)
+			if count := s.getReflectorStatus(returning).Counters.Lookups - lookupCount; len(switches) != 1 || test.absentKeyCount == 0 && count != 1 || count > 8192 {
+				t.Fatalf("%d switches have resolved the key, expected 1; the reflector was asked for %d keys", len(switches), count)
+			}
+			cutOff(other)
+			s.runFor(moveDeadline)
+			s.moveVM(residents[0], rackA, rackC)
+			s.waitForLocation(moveDeadline, residents[0], rackC, switches...)
+		})
+	}
+}
+
+func (s *script) sendUnicast(sender config.VM, id fabric.RackID, destination fabric.MAC) {
+	_, err := s.wakeRackHost(id).SendFrame(s.now, id, sender.VNI, packet.AppendUDP(nil, &packet.UDP{SourceMAC: sender.MAC, DestinationMAC: destination}))
+	s.requireNoError(err)
+}
+
+// sendToAbsentKeys stays below the rate of lookups.
+func (s *script) sendToAbsentKeys(sender config.VM, id fabric.RackID, count int) {
+	for index := range count {
+		if s.sendUnicast(sender, id, newVM(sender.VNI, 1000+index, true).MAC); index%16 == 0 {
+			s.runFor(time.Millisecond)
+		}
+	}
 }
 
 func TestTableOnDemandHoldsOnlyItsRacks(t *testing.T) {

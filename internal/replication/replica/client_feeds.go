@@ -38,7 +38,8 @@ type Feed struct {
 	// deferredRepairs holds the tenant segments to compare once a starting switch has joined all.
 	deferredRepairs []fabric.VNI
 	feedSession
-	lookups feedLookups
+	lookups  feedLookups
+	requests keyRequests
 }
 
 // feedSession is the part of a Feed that ends with its session.
@@ -68,7 +69,6 @@ type feedSession struct {
 	joinCount int
 	// unsent holds the imports that may have something that the reflector needs.
 	unsent []*Import
-	lookupSession
 }
 
 // Remove forgets a feed without a session.
@@ -109,7 +109,7 @@ func (f *Feed) OpenSession(now fabric.Instant, transport Transport) {
 	})
 }
 
-// CloseSession keeps the cursor and the unfinished reconciliations.
+// CloseSession keeps the cursor, the unfinished reconciliations and the unanswered keys.
 func (f *Feed) CloseSession() {
 	c := f.client
 	f.isSuspended = false
@@ -125,11 +125,8 @@ func (f *Feed) CloseSession() {
 			f.deletePull(imported.VNI())
 		}
 	}
-	for _, imported := range c.lookups.imports {
-		if imported.isComplete && f.unansweredCount > 0 {
-			f.addRequest(imported.VNI(), repairRequest)
-		}
-	}
+	f.requests.requeueSent()
+	f.recordMissedKeys()
 	for vni, p := range f.pulls {
 		if p.next == joinRequest {
 			p.next = repairRequest
@@ -194,7 +191,7 @@ func (f *Feed) HasAskedForRoutes() bool { return f.hasVerifiedJoins || f.needsRo
 
 // IsSynchronized reports whether the reflector is complete, and every complete import has all of its records.
 func (f *Feed) IsSynchronized() bool {
-	return f.readiness.IsComplete && len(f.pulls) <= f.client.CountFills() && !f.hasPullsBefore(f.client.joinSerial)
+	return f.readiness.IsComplete && !f.hasMissedKeys() && len(f.pulls) <= f.client.CountFills() && !f.hasPullsBefore(f.client.joinSerial)
 }
 
 func (f *Feed) findSegment(vni fabric.VNI) *Table {
@@ -348,6 +345,9 @@ func (f *Feed) receiveProgress(progress *wire.Progress) {
 	if f.recordProgress(progress); hasRisen {
 		// The stream has carried the tombstones that its previous watermark had not collected.
 		for imported := range c.host.ListImports() {
+			if imported.partial != nil && f.hasMissedKeys() {
+				continue
+			}
 			if _, isPulling := f.pulls[imported.VNI()]; imported.subscribed&f.bit != 0 && imported.isComplete && !isPulling && imported.verifiedAt >= max(c.watermark, f.watermark) {
 				imported.history = f.client.joins.get(imported.history, f.history)
 			} else if st := imported.staging; st != nil && imported.isComplete && st.answered&imported.subscribed&f.bit != 0 && st.verifiedAt > max(c.watermark, f.watermark) {

@@ -60,15 +60,8 @@ type lookups struct {
 	queue []*lookup
 	// isFillDue means that some import may have no staged copy.
 	isFillDue bool
-}
-
-// lookupSession is the part of a feed's session that carries lookups.
-type lookupSession struct {
-	// unsentLookups is sent at the next Flush, which with isLookupUrgent must not wait.
-	unsentLookups  []wire.Lookup
-	isLookupUrgent bool
-	// unansweredCount counts the keys that are unsent or unanswered.
-	unansweredCount int
+	// hasFilled means that the switch has had its first table and no fill, at some time.
+	hasFilled bool
 }
 
 func (set *lookups) enqueue(l *lookup) {
@@ -207,7 +200,7 @@ func (lookups *feedLookups) selectBinding(imported *Import, record *fabric.Bindi
 func (lookups *feedLookups) completeLookups(keys *wire.Keys) {
 	f := lookups.feed
 	c, imported := f.client, f.client.host.FindImport(keys.VNI)
-	f.unansweredCount -= len(keys.MACs) + len(keys.IPs)
+	f.requests.removeAnswered(keys)
 	if imported == nil || imported.partial == nil {
 		return
 	}
@@ -247,9 +240,7 @@ func (c *Client) repeatLookups(mask feedMask, discardsRecords bool) {
 
 // repeatKeys follows an offer during a fill, whose outstanding request would delay the repair.
 func (lookups *feedLookups) repeatKeys(imported *Import) {
-	f := lookups.feed
-	keys := imported.listKeys()
-	f.unsentLookups, f.unansweredCount = append(f.unsentLookups, wire.Lookup{Keys: keys}), f.unansweredCount+len(keys.MACs)+len(keys.IPs)
+	lookups.feed.requests.addKeys(imported.listKeys())
 }
 
 // advanceLookups asks for the keys that are due, and resolves those whose answers are complete.
@@ -306,7 +297,7 @@ func (c *Client) askForKey(l *lookup, preferred *Feed) {
 			continue
 		}
 		f.lookups.queueLookup(l)
-		f.isLookupUrgent = f.isLookupUrgent || len(f.unsentLookups) > 0 && (f == preferred || !isSufficient)
+		f.requests.isUrgent = f.requests.isUrgent || len(f.requests.unsent) > 0 && (f == preferred || !isSufficient)
 		if preferred != nil && c.hasBeenComplete && !f.readiness.IsComplete && c.findUncovered(preferred.bit)&f.bit != 0 {
 			f.acceptPartialAnswers()
 		}
@@ -314,26 +305,10 @@ func (c *Client) askForKey(l *lookup, preferred *Feed) {
 }
 
 func (lookups *feedLookups) queueLookup(l *lookup) {
-	f := lookups.feed
-	if l.asked&f.bit != 0 {
-		return
+	if f := lookups.feed; l.asked&f.bit == 0 {
+		f.requests.addKey(l.imported.VNI(), l.key)
+		l.asked |= f.bit
 	}
-	vni := l.imported.VNI()
-	index := slices.IndexFunc(f.unsentLookups, func(request wire.Lookup) bool { return request.VNI == vni })
-	if index < 0 {
-		index, f.unsentLookups = len(f.unsentLookups), append(f.unsentLookups, wire.Lookup{Keys: wire.Keys{VNI: vni}})
-	}
-	l.key.appendTo(&f.unsentLookups[index].Keys)
-	l.asked |= f.bit
-	f.unansweredCount++
-}
-
-func (lookups *feedLookups) sendLookups() {
-	f := lookups.feed
-	for index := range f.unsentLookups {
-		f.transport.Send(&f.unsentLookups[index])
-	}
-	f.unsentLookups, f.isLookupUrgent = nil, false
 }
 
 func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
@@ -354,12 +329,14 @@ func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
 		case f.isUsable():
 			f.lookups.queueLookup(l)
 		default:
-			f.addRequest(imported.VNI(), repairRequest)
+			f.lookups.queueLookup(l)
+			f.recordMissedKeys()
 		}
 	}
 	if l.key.isIP() {
-		if len(partial.ips) > maxAbsentCount+2*imported.CountRecords() {
+		if count := len(partial.ips); count > maxAbsentCount+2*imported.CountRecords() {
 			imported.forgetUnusedIPs()
+			c.recordForgottenKeys(imported, count-len(partial.ips))
 		}
 		partial.ips[l.key.ip] = true
 		return
@@ -368,12 +345,23 @@ func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
 		c.mergeResolved(now, l)
 	} else {
 		if len(partial.absent) >= maxAbsentCount {
+			c.recordForgottenKeys(imported, len(partial.absent))
 			clear(partial.absent)
 		}
 		partial.absent[l.key.mac] = struct{}{}
 	}
 	if l.record.Location() == fabric.NoRack {
 		c.config.Partial.RecordAbsence(now, fabric.Key{VNI: imported.VNI(), MAC: l.key.mac})
+	}
+}
+
+// recordForgottenKeys replaces the reflectors' filters once they have more forgotten keys than the table has records. The
+// requests therefore cost a constant per forgotten key.
+func (c *Client) recordForgottenKeys(imported *Import, count int) {
+	partial := imported.partial
+	if partial.forgottenCount += count; c.config.Policy.IsOnDemand && partial.forgottenCount > imported.CountRecords() {
+		partial.forgottenCount = 0
+		c.repairPartialImport(imported)
 	}
 }
 

@@ -41,6 +41,8 @@ type partialTable struct {
 	hosting hostingRacks
 	// hasInherited means that the table has been whole, and still has keys that nothing has looked up.
 	hasInherited bool
+	// forgottenCount counts the keys that the switch has forgotten since it last replaced the reflectors' filters for that reason.
+	forgottenCount int
 }
 
 // IsPartial reports whether the table is in effect, and holds only the resolved keys.
@@ -111,7 +113,7 @@ func (f *Feed) qualifyRequest(vni fabric.VNI, kind requestKind) requestScope {
 	c, imported := f.client, f.client.host.FindImport(vni)
 	switch {
 	case kind == joinRequest && imported.isComplete && !c.config.Policy.IsOnDemand && c.config.Policy.Threshold != 0:
-		f.transport.Send(&wire.Selection{Keys: wire.Keys{VNI: vni}, IsFill: true})
+		f.transport.Send(&wire.Selection{Keys: wire.Keys{VNI: vni}, IsFill: true, IsUrgent: !c.lookups.hasFilled})
 		return fillScope
 	case imported.IsPartial():
 		f.transport.Send(&wire.Selection{Keys: imported.listKeys()})
@@ -245,6 +247,7 @@ func (c *Client) commitPartialJoin(now fabric.Instant, imported *Import, st *sta
 
 // startFills waits for the switch's first table, so that no fill delays the other joins of its start.
 func (c *Client) startFills() {
+	c.lookups.hasFilled = c.lookups.hasFilled || c.hasBeenComplete && c.CountFills() == 0
 	if !c.lookups.isFillDue || !c.hasBeenComplete || c.config.Policy.IsOnDemand {
 		return
 	}

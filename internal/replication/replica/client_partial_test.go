@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 	"testing"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -13,6 +15,32 @@ type passivePartialHost struct{ PartialHost }
 
 func (passivePartialHost) RecordAbsence(fabric.Instant, fabric.Key)         {}
 func (passivePartialHost) InstallPartialTable(fabric.Instant, *Import, int) {}
+
+func TestForgottenKeysReplaceTheFilters(t *testing.T) {
+	imported := &Import{isComplete: true}
+	imported.Segment = table.NewSegment(testVNI)
+	client := &Client{config: ClientConfig{Partial: passivePartialHost{}, Policy: wire.LookupPolicy{IsOnDemand: true}}, host: singleImportHost{imported: imported}}
+	feed := client.AddFeed(testStart, 1)
+	client.makePartial(testStart, imported)
+	for index := range maxAbsentCount + 1 {
+		if !feed.IsReconciled() {
+			t.Fatalf("a request is due after %d absent keys, expected none before %d", index, maxAbsentCount)
+		}
+		client.resolveLookup(testStart, &lookup{imported: imported, key: lookupKey{mac: 2 * fabric.MAC(index+1)}})
+	}
+	if feed.pulls[testVNI].next != repairRequest {
+		t.Error("no request follows the eviction of the absent keys")
+	}
+}
+
+// singleImportHost lists no import, so AddFeed requests none.
+type singleImportHost struct {
+	ClientHost
+	imported *Import
+}
+
+func (host singleImportHost) FindImport(fabric.VNI) *Import { return host.imported }
+func (singleImportHost) ListImports() iter.Seq[*Import]     { return slices.Values([]*Import(nil)) }
 
 func TestMissedLookupsKeepTheEvidenceOfADeletion(t *testing.T) {
 	client := &Client{config: ClientConfig{Partial: passivePartialHost{}}}

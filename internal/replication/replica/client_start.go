@@ -85,7 +85,7 @@ func (f *Feed) HasCaughtUp() bool {
 		}
 		c.releaseRepairs()
 	}
-	return !f.hasPullsBefore(f.catchUpEnd)
+	return !f.hasMissedKeys() && !f.hasPullsBefore(f.catchUpEnd)
 }
 
 // hasPullsBefore reports whether an import with a lower joinSerial than end has a pull that is no fill.

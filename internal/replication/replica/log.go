@@ -19,7 +19,7 @@ const (
 	maxLogFactor, tableSizeDivisor = 4, 4
 	// A replay is one step of the loop. So only longReplayBurst at once, and then longReplayRate a second, exceed LogSize.
 	longReplayRate, longReplayBurst = 2, 8
-	// A new session has no key filters, so its replay has every change of the large tenant segments. A recovering reflector sends a
+	// A switch's first session has no key filters, so its replay has every change of the large tenant segments. A recovering reflector sends a
 	// switch that imports on demand at most LogSize over onDemandReplayDivisor. After a heal, a replay costs less than reconciling them all.
 	onDemandReplayDivisor = 64
 	// maxRewindCount bounds the changes of one tenant segment that are tried against a peer's digests.

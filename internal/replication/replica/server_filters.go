@@ -129,10 +129,25 @@ func (partial *partialSession) deleteFilter(vni fabric.VNI) {
 	partial.peer.stream.recordFilter(vni, false)
 }
 
-// deleteFilters precedes the end of the session.
-func (partial *partialSession) deleteFilters() {
+// deleteStaleFilters keeps the filters of earlier sessions for the tenant segments of Follow, unless hasLostTable. The switch
+// asks again for each key that they may lack.
+func (partial *partialSession) deleteStaleFilters(hasLostTable bool) {
+	p := partial.peer
 	for _, vni := range partial.filters.ListKeys() {
-		partial.deleteFilter(vni)
+		if segment := p.server.segments.Get(vni); hasLostTable || !partial.policy.IsOnDemand || segment == nil || !p.subscriptions.contains(segment.ordinal) {
+			partial.deleteFilter(vni)
+		}
+	}
+}
+
+// replaceSkippedChange follows entry, which a replay omits because it is not current. If it gave a rack its first address,
+// the filter may hide each later one, so the switch gets any current record of that rack.
+func (partial *partialSession) replaceSkippedChange(entry *change) {
+	s := partial.peer.server
+	if segment := s.GetTable(entry.address.VNI); entry.mayAddRack && segment != nil && partial.filters.Get(entry.address.VNI) != nil {
+		if record, isFound := segment.FindLiveAtRack(entry.address.Rack); isFound {
+			s.output.addresses.Records = append(s.output.addresses.Records, record)
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -22,6 +21,9 @@ const (
 	// The fills of a switch are spread over fillTime, which is half of their deadline, at between tuning.Parameters.FillRate
 	// and that over maxFillSlowdown. A fill that has had to wait makes up for at most fillBurstTime.
 	fillTime, maxFillSlowdown, fillBurstTime = 5 * time.Second, 4, 500 * time.Millisecond
+	// Urgent fills share urgentFillFactor times FillRate, and have at least FillRate each. So one restarted switch is
+	// limited by its own speed, and those of a restarted site get no more than serving ones.
+	urgentFillFactor = 40
 )
 
 // partialSession is the part of a switch's session that serves its partial tables.
@@ -31,11 +33,14 @@ type partialSession struct {
 	// selections qualifies the outstanding requests, and has selectedCount keys.
 	selections    map[fabric.VNI]*wire.Selection
 	selectedCount int
-	filters       table.Index[fabric.VNI, keyFilter]
+	// filters outlives the session.
+	filters table.Index[fabric.VNI, keyFilter]
 	// fills holds the paced requests, which have asked for fillSize records since there was last none. The next chunk is due at nextFillAt.
 	fills      []transfer
 	fillSize   int
 	nextFillAt fabric.Instant
+	// areFillsUrgent is wire.Selection.IsUrgent of the last fill.
+	areFillsUrgent bool
 }
 
 // vacancies lists the tenant segments that some switch has imported on demand, whose vacated racks are sent at dueAt.
@@ -81,7 +86,8 @@ func (partial *partialSession) addSelection(part *wire.Selection) error {
 		partial.resetFilter(part.VNI)
 	}
 	partial.addToFilter(&part.Keys, &foundRecords{})
-	selection.MACs, selection.IPs, selection.IsFill = append(selection.MACs, part.MACs...), append(selection.IPs, part.IPs...), part.IsFill
+	selection.MACs, selection.IPs = append(selection.MACs, part.MACs...), append(selection.IPs, part.IPs...)
+	selection.IsFill, selection.IsUrgent = part.IsFill, part.IsUrgent
 	partial.selectedCount += len(part.MACs) + len(part.IPs)
 	if partial.selectedCount > maxSelectedCount || len(partial.selections) > maxOutstandingCount {
 		return ErrOutstanding
@@ -100,6 +106,10 @@ func (partial *partialSession) deleteSelection(vni fabric.VNI) {
 func (partial *partialSession) queueFills(now fabric.Instant, subscriptions []wire.Subscription) []wire.Subscription {
 	return slices.DeleteFunc(subscriptions, func(subscription wire.Subscription) bool {
 		selection := partial.selections[subscription.VNI]
+		if selection == nil {
+			// The switch may have lost the partial answer that the filter is from, and may now get a whole one.
+			partial.deleteFilter(subscription.VNI)
+		}
 		if selection == nil || !selection.IsFill {
 			return false
 		}
@@ -108,10 +118,7 @@ func (partial *partialSession) queueFills(now fabric.Instant, subscriptions []wi
 			partial.fillSize, partial.nextFillAt = 0, now
 		}
 		partial.fills, partial.fillSize = append(partial.fills, transfer{vni: subscription.VNI}), partial.fillSize+partial.peer.server.getOrCreate(subscription.VNI).CountRecords()
-		if len(partial.fills) > 1 {
-			// Several fills are those of a starting switch, whose racks lack a link until they end.
-			partial.fillSize = math.MaxInt32
-		}
+		partial.areFillsUrgent = selection.IsUrgent
 		return true
 	})
 }
@@ -124,11 +131,26 @@ func (p *Peer) SendFill(now fabric.Instant) (cost int) {
 	if len(p.partial.fills) == 0 || now < p.partial.nextFillAt || !p.readiness.IsComplete && !p.readiness.IsProvisional {
 		return 0
 	}
+	rate := p.partial.getFillRate()
 	cost = p.sendAnswerChunk(&p.partial.fills)
-	maxRate := p.parameters.FillRate
-	rate := max(1, maxRate/maxFillSlowdown, min(maxRate, p.partial.fillSize/int(fillTime/time.Second)))
 	p.partial.nextFillAt = max(p.partial.nextFillAt, now.Add(-fillBurstTime)).Add(time.Duration(cost) * time.Second / time.Duration(rate))
 	return cost
+}
+
+// getFillRate returns records per second.
+func (partial *partialSession) getFillRate() int {
+	p := partial.peer
+	rate := p.parameters.FillRate
+	if !partial.areFillsUrgent {
+		return max(1, rate/maxFillSlowdown, min(rate, partial.fillSize/int(fillTime/time.Second)))
+	}
+	urgentCount := 0
+	for _, other := range p.server.peers {
+		if other.HasFills() && other.partial.areFillsUrgent {
+			urgentCount++
+		}
+	}
+	return max(rate, urgentFillFactor*rate/urgentCount)
 }
 
 // isComparisonPremature reports whether the switch imports on demand, and its next answer would be a comparison with a table that is still loading.
@@ -245,12 +267,12 @@ func findRecords(segment *table.Segment, keys *wire.Keys, addresses []fabric.Add
 	return found
 }
 
-// answerLookup answers from the table as it is. The switch knows from the last Readiness what that covers.
+// answerLookup answers from the table as it is, ahead of the unsent changes. The switch knows from the last Readiness what that covers.
 func (partial *partialSession) answerLookup(keys *wire.Keys) {
 	p := partial.peer
 	s := p.server
 	s.Counters.Lookups += uint64(len(keys.MACs) + len(keys.IPs))
-	p.stream.flush(false)
+	p.stream.stateWatermark()
 	var found foundRecords
 	if segment := s.GetTable(keys.VNI); segment != nil {
 		found = findRecords(segment, keys, nil)
@@ -279,7 +301,7 @@ func (s *Server) sendVacatedRacks(now fabric.Instant) {
 		}
 		vacated := wire.HostingRacks{VNI: vni, IsVacated: true, Racks: segment.TakeVacatedRacks()}
 		for _, p := range s.peers {
-			if len(vacated.Racks) > 0 && p.partial.filters.Get(vni) != nil && !p.isSuspended {
+			if len(vacated.Racks) > 0 && p.isIntroduced && !p.isSuspended && p.partial.filters.Get(vni) != nil {
 				p.stream.flush(false)
 				p.transport.Send(&vacated)
 			}

@@ -113,8 +113,16 @@ func TestMarksOmitNoEagerChange(t *testing.T) {
 	for _, session := range f.sessions {
 		session.peer.CloseSession(f.now)
 	}
-	if count := f.server.recipients.bySegment.Count(); count != 0 || sentCount == 0 {
-		t.Errorf("%d tenant segments have recipients without a session, expected none; %d changes were sent", count, sentCount)
+	for recipients := range f.server.recipients.bySegment.Values() {
+		if len(recipients.subscribers) > 0 {
+			t.Error("a tenant segment has subscribers without a session")
+		}
+	}
+	for _, session := range f.sessions {
+		session.peer.Remove(f.now)
+	}
+	if count := f.server.recipients.bySegment.Count(); count != 0 || f.server.filteredKeys.keyCount != 0 || sentCount == 0 {
+		t.Errorf("%d tenant segments have recipients and %d keys are filtered without a peer, expected none; %d changes were sent", count, f.server.filteredKeys.keyCount, sentCount)
 	}
 }
 

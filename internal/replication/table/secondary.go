@@ -85,6 +85,20 @@ func (s *Segment) AppendAtRack(records []fabric.Address, rack fabric.RackID) []f
 	return s.appendHashes(records, indexed.hashes)
 }
 
+// FindLiveAtRack returns one of the live records of rack.
+func (s *Segment) FindLiveAtRack(rack fabric.RackID) (record fabric.Address, isFound bool) {
+	indexed := s.getRackIndex().racks.Get(rack)
+	if indexed == nil || indexed.liveCount == 0 {
+		return fabric.Address{}, false
+	}
+	for _, hash := range slices.Backward(indexed.hashes) {
+		if b, index, isKnown := s.search(hash); isKnown && !b.entries[index].isWithdrawn() && fabric.RackID(b.entries[index].location&rackMask) == rack {
+			return s.appendHashes(nil, []uint64{hash})[0], true
+		}
+	}
+	return fabric.Address{}, false
+}
+
 // ListHostingRacks returns, in ascending order, the racks that have a live address. The caller must not modify the slice.
 func (s *Segment) ListHostingRacks() []fabric.RackID {
 	index := s.getRackIndex()
