@@ -14,7 +14,14 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 	s.links.CaptureFrame(l, p.VNI, p.Frame)
 	if !packet.HasValidSource(p.VNI, p.Frame) {
 		s.device.Drops[node.DropMalformed]++
-	} else if !learning.IsAddressResolution(p.Frame) || !s.holdForIPs(now, l, p) {
+		return
+	}
+	if p.IsFromPort && !packet.GetDestination(p.Frame).IsMulticast() {
+		if s.links.DateUnicast(now, p); s.forwarder.DropOutdatedFrame(now) {
+			return
+		}
+	}
+	if !learning.IsAddressResolution(p.Frame) || !s.holdForIPs(now, l, p) {
 		s.handleFrame(now, l, p)
 	}
 }

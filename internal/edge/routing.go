@@ -3,6 +3,7 @@ package edge
 import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/edge/links"
@@ -12,6 +13,10 @@ import (
 func (s *Switch) receiveGatewayFrame(now fabric.Instant, l *links.Link, source fabric.Key, p *packet.Packet) (isHandled bool) {
 	isForGateway := packet.GetDestination(p.Frame) == vrf.GatewayMAC
 	if isForGateway {
+		if s.precedesSubnet(now, p) {
+			s.device.Drops[node.DropWrongNetwork]++
+			return true
+		}
 		if p.SourceRack = l.Rack; !s.learner.MayAffectTask(source) && s.router.RouteCached(now, p) {
 			return true
 		}
@@ -41,6 +46,15 @@ func (s *Switch) receiveGatewayFrame(now fabric.Instant, l *links.Link, source f
 		s.router.RouteFrame(now, l, p)
 	}
 	return true
+}
+
+// precedesSubnet reports whether p was sent before the last change of its subnet, and so possibly by the former tenant of its VNI.
+func (s *Switch) precedesSubnet(now fabric.Instant, p *packet.Packet) bool {
+	if p.SendTime == 0 {
+		return false
+	}
+	age := p.SendTime.GetAge(s.device.Clock.Read(now)) - packet.MaxSendTimeError
+	return age > 0 && age > s.device.GetAge(now, s.device.Networks.GetSubnetState(p.VNI).Version)
 }
 
 // GetNetworks returns the switch's table of networks, which the caller must not change.

@@ -34,7 +34,7 @@ type Delivery struct {
 	Frame []byte
 	// IsTaken reports whether the rack hosts the destination or, for a group address, any VM of VNI.
 	IsTaken bool
-	// age is how long a multicast frame has been in the fabric, at least.
+	// age is how long the frame has been in the fabric, at least.
 	age time.Duration
 }
 
@@ -111,7 +111,7 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 		// A late acknowledgement would steer the frames off the link.
 		output.Stamp = link.monitor.TakeStamp(now, len(frame))
 	}
-	if output.IsFromPort && packet.GetDestination(frame).IsMulticast() {
+	if output.IsFromPort && (packet.GetDestination(frame).IsMulticast() || now.Sub(source.seenAt) > packet.MaxLastSeenLag) {
 		bridge.dateFrame(now, rack, link, &output)
 	}
 	if output.AwaitsReturn {
@@ -123,7 +123,7 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 }
 
 // dateFrame precedes the sending of a port's multicast frame. Another guest of rack may get that and migrate before the
-// switch reads it, and a restarted switch has no fabric time.
+// switch reads it, and a restarted switch has no fabric time. A unicast needs it only if its device has a backlog.
 // The date displaces the stamp, so that gets a datagram of its own.
 func (bridge *bridge) dateFrame(now fabric.Instant, rack *rack, link *link, output *packet.Packet) {
 	if output.SendTime = packet.NewSendTime(rack.holdover.Read(now)); output.SendTime != 0 && output.Stamp != 0 {
@@ -146,6 +146,10 @@ func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, in
 		bridge.host.counters.WrongNetwork++
 		return
 	}
+	if rack.precedesPort(now, input) {
+		bridge.host.counters.BeforeAttach++
+		return
+	}
 	if len(rack.ports.byKey) > 0 {
 		bridge.host.prober.yieldVirtualMAC(now, rack, vni, frame)
 	}
@@ -162,6 +166,19 @@ func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, in
 		bridge.host.prober.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
 	}
 	bridge.host.receive(now, delivery)
+}
+
+// precedesPort reports whether input is a unicast from before the attach of its destination, which may be the next tenant of the VNI.
+func (rack *rack) precedesPort(now fabric.Instant, input *packet.Packet) bool {
+	if input.LastSeen.SeenAt == 0 {
+		return false
+	}
+	age := packet.SendTime(input.LastSeen.SeenAt).GetAge(rack.holdover.Read(now)) - packet.MaxSendTimeError
+	if age <= 0 {
+		return false
+	}
+	port := rack.ports.byKey[fabric.Key{VNI: input.VNI, MAC: packet.GetDestination(input.Frame)}]
+	return port != nil && port.attachedAt != 0 && age > now.Sub(port.attachedAt)
 }
 
 // unknownFrameAge exceeds any age that a packet.SendTime can express.

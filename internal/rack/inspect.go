@@ -35,6 +35,8 @@ type Counters struct {
 	PortWrite    uint64 `json:"dropped_port_write"`
 	// WrongNetwork counts the frames that a switch has routed by an outdated subnet.
 	WrongNetwork uint64 `json:"dropped_wrong_network"`
+	// BeforeAttach counts the unicasts that were sent before the attach of their destination.
+	BeforeAttach uint64 `json:"dropped_before_attach"`
 	// DHCPAnswered counts the answers to DHCP requests and router solicitations.
 	DHCPAnswered uint64 `json:"dhcp_answered"`
 	// FanOutQueue counts the multicast frames that exceeded their tenant segment's share of the queue for the ports.

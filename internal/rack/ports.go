@@ -47,6 +47,8 @@ type attachedPort struct {
 	probeTargetChangedAt fabric.Instant
 	// migratedAt is when the guest was attached or last came from another rack. After a crash it is the time of the restoration.
 	migratedAt fabric.Instant
+	// attachedAt is zero if the guest was here before: in the previous process, or until an aborted migration.
+	attachedAt fabric.Instant
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt  fabric.Instant
 	neighborCache guestProber

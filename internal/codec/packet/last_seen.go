@@ -17,7 +17,7 @@ type LastSeen struct {
 	// Epoch identifies the process of the switch that sent the token. It is never zero.
 	Epoch uint32
 	// SeenAt is a lower bound of the last time that the VM was in the rack, or zero. On a link it is in
-	// the clock of Epoch, and in KindProbeRelay in fabric time. In a multicast frame from a switch it is that frame's SendTime.
+	// the clock of Epoch, and in KindProbeRelay in fabric time. In a frame from a switch it is that frame's SendTime.
 	SeenAt fabric.Timestamp
 	// LocationEpoch is how long before the datagram was sent the VM arrived in the rack.
 	LocationEpoch time.Duration

@@ -51,7 +51,7 @@ const (
 	// from a rack SendTime, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
-	// IsRedirected, Sender, EchoToken, CopyID or ExcludedRack, Frame.
+	// IsRedirected, Sender, EchoToken, SendTime in place of the stamp, CopyID or ExcludedRack, Frame.
 	KindUnicast
 	// KindBroadcast is a tunneled frame for the racks that it names: VNI, Ingress, SourceRack,
 	// Racks, IsRedirected, IsForced, Sender, EchoToken, SendTime in place of the stamp, Frame.

@@ -9,13 +9,23 @@ import (
 // sendTimeShift gives SendTime a unit of 1 ms, below any migration's downtime, and a period of 69 s, half of which counts as the past.
 const sendTimeShift = 20
 
-// SendTime holds the low bits of the fabric time at which a multicast frame entered the fabric, or zero if that is unknown.
-// A guest that has migrated since then may have read the frame in its previous rack.
+const (
+	// MaxSendTimeError exceeds the amount by which the SendTime of a unicast can be early: MaxLastSeenLag, the delay of the link's
+	// token, and the difference of two sites' clocks.
+	MaxSendTimeError = 500 * time.Millisecond
+	// MaxLastSeenLag is the age of LastSeen.SeenAt up to which a rack leaves the dating of a unicast to its switch.
+	MaxLastSeenLag = 100 * time.Millisecond
+	// MaxSendTimeAge is below the age at which a SendTime wraps.
+	MaxSendTimeAge = 30 * time.Second
+)
+
+// SendTime holds the low bits of the fabric time at which a frame entered the fabric, or zero if that is unknown. A guest that has
+// migrated since then may have read a multicast in its previous rack, and one that is new may be another tenant's.
 type SendTime uint16
 
 // hasSendTime reports whether a datagram with flags has a SendTime in place of its Stamp.
 func (kind Kind) hasSendTime(flags byte) bool {
-	return kind == KindBroadcast || kind == KindLinkFrame && flags&flagDated != 0
+	return kind == KindBroadcast || kind == KindUnicast || kind == KindLinkFrame && flags&flagDated != 0
 }
 
 // NewSendTime rounds at up, so that a frame never seems older than it is. It returns zero only for zero.

@@ -20,9 +20,9 @@ const (
 	copyBudget = 64
 	// floodQueueCapacity lets one tenant segment queue four times the default burst of limits.broadcast_rate.
 	floodQueueCapacity = 16384
-	// After maxPause without a run, the input may be so old that its packet.SendTime has wrapped, and a guest that has migrated
-	// would get a broadcast twice. So the switch drops broadcasts for backlogDuration, in which it reads that input.
-	maxPause, backlogDuration = 30 * time.Second, time.Second
+	// After maxPause without a run, the input may be so old that its packet.SendTime has wrapped. So the switch drops
+	// the frames that depend on that for backlogDuration, in which it reads that input.
+	maxPause, backlogDuration = packet.MaxSendTimeAge, time.Second
 )
 
 // queuedFlood is a broadcast that has not been routed.
@@ -48,8 +48,8 @@ func (queue *floodQueue) hasBudget() bool {
 	return queue.rackCount < rackBudget && len(queue.unfinished.copies) == 0
 }
 
-// dropOutdatedBroadcast reports whether it has dropped a broadcast that arrives now.
-func (f *Forwarder) dropOutdatedBroadcast(now fabric.Instant) bool {
+// DropOutdatedFrame reports whether it has dropped a broadcast or a dated unicast that arrives now.
+func (f *Forwarder) DropOutdatedFrame(now fabric.Instant) bool {
 	isOutdated := f.floods.hasPaused(now) || now < f.floods.backlogUntil
 	if isOutdated {
 		f.Drops[node.DropFloodQueue]++
@@ -63,7 +63,7 @@ func (queue *floodQueue) hasPaused(now fabric.Instant) bool {
 
 // FloodFrame sends a frame from a local rack to each other rack of tenant, now or from a later ContinueFloods.
 func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
-	if f.dropOutdatedBroadcast(now) {
+	if f.DropOutdatedFrame(now) {
 		return
 	}
 	f.Counters.Flooded++

@@ -34,8 +34,11 @@ func (f *Forwarder) getDestinationRack(record *fabric.Address) fabric.RackID {
 	return record.Location()
 }
 
-// ResolveUnicast updates the destination of a tunneled frame. It reports false if it has returned p to the holder of its copy.
+// ResolveUnicast updates the destination of a tunneled frame. It reports false if it has dropped p, or returned it to the holder of its copy.
 func (f *Forwarder) ResolveUnicast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) bool {
+	if p.SendTime != 0 && f.DropOutdatedFrame(now) {
+		return false
+	}
 	f.Observer.ObserveFrame(now, p.Frame)
 	f.paths.ReportBadLink(now, sender, p.Rack, p)
 	previousRack := p.Rack

@@ -1,0 +1,43 @@
+package rack
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/rack/racktest"
+)
+
+func TestGuestGetsNoUnicastFromBeforeItsAttach(t *testing.T) {
+	vm := makeVM(1, true)
+	for isRestored, expectedCount := range map[bool]int{false: 3, true: 4} {
+		f, port := newPortFixture(t, Arrival{VM: vm, IsRestored: isRestored})
+		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindHoldover, ReceivedAt: racktest.WallClock})
+		f.RunFor(2 * time.Second)
+		port.frames = nil
+		for _, sentAt := range []fabric.Timestamp{racktest.WallClock.Add(-time.Second), racktest.WallClock.Add(-packet.MaxSendTimeError / 2), racktest.WallClock, 0} {
+			lastSeen := packet.LastSeen{Epoch: 1, SeenAt: fabric.Timestamp(packet.NewSendTime(sentAt))}
+			f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, LastSeen: lastSeen, Frame: packet.AppendUDP(nil, &packet.UDP{SourceMAC: 2, DestinationMAC: vm.MAC})})
+		}
+		if len(port.frames) != expectedCount {
+			t.Errorf("with IsRestored %v, the port got %d unicasts, expected %d", isRestored, len(port.frames), expectedCount)
+		}
+	}
+}
+
+func TestRackDatesUnicastOfDeviceWithBacklog(t *testing.T) {
+	vm := makeVM(1, true)
+	f, _ := newPortFixture(t, Arrival{VM: vm})
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindHoldover, ReceivedAt: racktest.WallClock})
+	f.sendFromPort(vm, newDataFrame(vm.MAC))
+	backlogSince := f.Now
+	f.RunFor(time.Second)
+	for _, sentAfter := range []fabric.Instant{backlogSince, f.Now} {
+		f.takeKind(packet.KindLinkFrame)
+		f.host.HandlePortFrame(f.Now, sentAfter, testRack, getKey(vm), packet.AppendUDP(nil, &packet.UDP{SourceMAC: vm.MAC, DestinationMAC: 2}))
+		if sent := f.takeKind(packet.KindLinkFrame); len(sent) != 1 || (sent[0].SendTime != 0) != (sentAfter == backlogSince) {
+			t.Errorf("with a backlog of %v the rack has sent %+v", f.Now.Sub(sentAfter), sent)
+		}
+	}
+}
