@@ -189,7 +189,7 @@ func selectDirectory(settings config.RackHost) (string, error) {
 	}
 	// A store is also read from a disk that has become read-only.
 	if vmstore.HasFiles(candidates[0]) {
-		return candidates[0], nil
+		return selectNamedDefault(settings, candidates[0]), nil
 	}
 	var err error
 	for _, path := range candidates {
@@ -201,8 +201,21 @@ func selectDirectory(settings config.RackHost) (string, error) {
 	return "", err
 }
 
+// selectNamedDefault returns path, unless the location files name only the default of other racks. 0.4 has then abandoned the store in path.
+func selectNamedDefault(settings config.RackHost, path string) (selected string) {
+	selected = path
+	for _, location := range readLocations(newReleasedFiles(settings)) {
+		if location.path == path {
+			return path
+		} else if slices.Contains(listDefaultPaths(settings), location.path) && vmstore.HasFiles(location.path) {
+			selected = location.path
+		}
+	}
+	return selected
+}
+
 // readPreviousStore returns the locked directory that a location file names, or the default of other racks, if its store succeeds
-// current. Any store succeeds a missing one, unless it has only VMs of other racks.
+// current. Any store succeeds a missing one, unless it has only VMs of other racks, and more than racks has changed.
 func readPreviousStore(
 	settings config.RackHost, locations []storeLocation, currentPath string, current vmstore.Contents,
 ) (selected *vmstore.Directory, latest vmstore.Contents, _ error) {
@@ -210,9 +223,9 @@ func readPreviousStore(
 	for _, location := range locations {
 		named = append(named, location.path)
 	}
-	rackIDs := collectRackIDs(settings)
+	rackIDs, defaultPaths := collectRackIDs(settings), listDefaultPaths(settings)
 	latest = current
-	for _, path := range slices.Concat(named, listDefaultPaths(settings)) {
+	for _, path := range slices.Concat(named, defaultPaths) {
 		if path == currentPath || !vmstore.HasFiles(path) {
 			continue
 		}
@@ -223,7 +236,7 @@ func readPreviousStore(
 		} else if err == nil {
 			contents, err = vmstore.Read(directory)
 		}
-		isOwn := len(contents.Records) == 0 && slices.Contains(named, path)
+		isOwn := slices.Contains(named, path) && (len(contents.Records) == 0 || settings.DataDir == "" && slices.Contains(defaultPaths, path))
 		for key := range contents.Records {
 			isOwn = isOwn || rackIDs[getRecordRack(key)]
 		}

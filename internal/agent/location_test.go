@@ -46,6 +46,7 @@ func TestStoreFollowsEachSingleEdit(t *testing.T) {
 		"admin and file":      func(settings *config.RackHost) { settings.Admin += "2"; settings.Path += "2" },
 		"listen and admin":    func(settings *config.RackHost) { settings.Listen.Port++; settings.Admin += "2" },
 		"data_dir and file":   func(settings *config.RackHost) { settings.DataDir = t.TempDir(); settings.Path += "2" },
+		"only rack ID":        func(settings *config.RackHost) { settings.Racks = []config.Rack{{ID: 11}} },
 		"directory of a file": func(settings *config.RackHost) { settings.Path = filepath.Join(t.TempDir(), "rack.yaml") },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -92,6 +93,19 @@ func TestDefaultDirectoryFollowsRacksWithoutLocationFiles(t *testing.T) {
 		t.Error("the record of rack 5 is lost after the addition of rack 4")
 	}
 	swapRecord(t, original, "1", "2")
+}
+
+func TestAbandonedDefaultStoreIsNotOpened(t *testing.T) {
+	original := newSettings(t)
+	swapRecord(t, original, "", "abandoned")
+	replaced := original
+	replaced.Racks = []config.Rack{{ID: 2}}
+	// An explicit data_dir creates a second store, as 0.4 does with the default.
+	replaced.DataDir = formatDefaultPath(replaced, 2)
+	swapRecord(t, replaced, "", "1")
+	original.Racks = []config.Rack{{ID: 1}, {ID: 2}}
+	swapRecord(t, original, "1", "2")
+	swapRecord(t, original, "2", "3")
 }
 
 func TestDefaultDirectory(t *testing.T) {

@@ -12,6 +12,10 @@ Found by a tester (a model). It needs a handwritten file without `data_dir`; a r
 **Cause:** the default is named after the lowest rack ID. `readPreviousStore` does not move a store that has only other racks, so that start creates a second store, and [no record becomes dormant](../dormant-racks.md).
 When the first ID is the lowest again, `selectContents` opens the first store, although the location files name the second.
 
-0.4 fails both scripts too. Not fixed.
+0.4 fails both scripts too.
+
+**Fix:** a default store that the location files name follows its process, whatever its racks, so the rules for an omitted or retired rack apply. A store that 0.4 has abandoned yields to the one that those files name.
+A start without a rack that has VMs now fails, so the first script declares the retirement, and the second corrects the file by a start if the process has refused it. Their checks are unchanged.
+`TestStoreFollowsEachSingleEdit` and `TestAbandonedDefaultStoreIsNotOpened` show it too.
 
 **Tests:** `test/bugs/storage/readded_rack_opens_abandoned_default_store.py`, `test/bugs/storage/corrected_rack_id_splits_default_store.py`.

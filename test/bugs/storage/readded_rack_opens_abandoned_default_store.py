@@ -30,12 +30,14 @@ def check_product(fabric, is_control):
     former_guest = Guest(fabric, 20).attach_and_wait(3, managed=True)
     fabric.stop_node("rack-3")
     configure_racks(4)
+    fabric.configs["rack-3"]["retired_racks"] = [{"id": 3, "time": "2027-01-10T18:00:00Z"}]
     fabric.start_node("rack-3")
     fabric.wait_until_settled(*fabric.configs)
     require_condition(lambda: fabric.get_rack(former_guest.mac) is None, "the address of the retired rack is withdrawn", 30)
     next_guest, server = Guest(fabric, 10).attach_and_wait(2, managed=True), Guest(fabric, 11)
     fabric.call_api("rack-3", "vm/attach", {"rack": 4, "vni": server.vni, "tap": "eth0", "netns": server.get_namespace_path(), "ip": server.ip, "managed": True})
     configure_racks(3, 4)
+    del fabric.configs["rack-3"]["retired_racks"]
     fabric.apply_config("rack-3")
     fabric.wait_until_settled(*fabric.configs)
     if [next_guest.count_ping_replies(guest.ip) for guest in (server, former_guest)] != [10, 0]:
