@@ -8,7 +8,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A cut-off rack revives a removed subnet | | [found by reading](lost-networks.md#what-it-does-not-cover); no script was written |
-| A frame in a socket or the underlay outlives its tenant | | reasoned, not shown: [a unicast has no send time](bugs/egress-queue-leaks-to-next-tenant.md#the-other-queues), and its header no room for one |
+| A frame outlives its tenant within the error of its date | | [a design limit](dated-unicasts.md#what-remains) |
 
 ## An address can be missing or outdated
 

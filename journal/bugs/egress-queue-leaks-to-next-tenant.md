@@ -21,7 +21,7 @@ A queued frame of a port that stays is dropped if the rack has meanwhile learned
 | multicast in a switch or a rack | seconds under load | a port gets no frame that entered the fabric before its attach |
 | a migration's queue at the destination | 5 s | unchanged: it ends with the port |
 | a migration's copies | 5 s | unchanged: only the old rack's answer to that same frame releases one |
-| datagrams that wait for a handshake, sockets and the underlay | | unchanged. A unicast that is delayed there past a detach and the next attach still arrives, if the new VM has the same MAC |
+| datagrams that wait for a handshake, sockets and the underlay | | [a unicast has a send time](../dated-unicasts.md) |
 
 Tests: `isolation/egress_queue_leaks_to_next_tenant`, `isolation/bridged_egress_queue_leaks_to_next_tenant`, `rack.TestDetachEmptiesTheQueueAtOnce`, `rack.TestQueuedFrameKeepsItsNetwork`,
 `edge.TestHeldFrameDoesNotOutliveItsSender`, `edge.TestHeldRoutedFrameDoesNotOutliveItsSubnet`.
