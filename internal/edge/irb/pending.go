@@ -39,6 +39,8 @@ type search struct {
 	isResolved         bool
 	probeAt, expiresAt fabric.Instant
 	probeCount         int
+	// isFlooded means that a probe was broadcast. Without that, the end of the search does not show that the host is absent.
+	isFlooded bool
 	// hasAnswer means that answerCache has changed since the last attempt.
 	hasAnswer bool
 	frames    []request
@@ -139,14 +141,23 @@ func (r *Router) advancePending(now fabric.Instant) fabric.Instant {
 	return fabric.Never
 }
 
+// sendProbe leaves the probe due while the last answer may be waiting for a core, or the switch has no budget for a broadcast.
 func (r *Router) sendProbe(now fabric.Instant, tenant *tenants.Segment, current *search) {
+	if isUrgent := current.probeCount == 0 && len(current.frames) > 0; !isUrgent && !r.Stall.HasElapsed(now, current.probeAt) {
+		return
+	}
 	host, probe := r.resolveHost(now, tenant, current.key.IP), packet.GetGatewayProbe(r.Config.RouterID)
 	p := packet.Packet{VNI: current.key.VNI, Ingress: r.Config.RouterID}
-	if current.probeCount++; host.candidate != 0 && current.probeCount <= candidateProbeCount {
+	if host.candidate != 0 && current.probeCount < candidateProbeCount {
+		current.probeCount++
 		current.probeAt, p.Frame = now.Add(host.probeTimeout), packet.AppendIPProbe(nil, probe, host.candidate, current.key.IP)
 		r.Forwarder.RouteUnicast(now, tenant, &p, now)
 		return
 	}
+	if !r.Tenants.AdmitSearch(now, tenant) {
+		return
+	}
+	current.probeCount, current.isFlooded = current.probeCount+1, true
 	r.Counters.HostSearches++
 	current.probeAt, p.Frame = now.Add(searchInterval), packet.AppendIPProbe(nil, probe, fabric.BroadcastMAC, current.key.IP)
 	r.Forwarder.FloodFrame(now, tenant, &p)
@@ -180,7 +191,7 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 			r.dropFrame(now, q.frame, node.DropWrongNetwork)
 		case !isExpired:
 			r.route(now, q)
-		case isResolved && r.IsOnline && r.Networks.StartRoutes(q.network):
+		case isResolved && r.IsOnline && current.isFlooded && r.Networks.StartRoutes(q.network):
 			r.rejectFrame(now, q, node.DropUnknownAddress, packet.ICMPHostUnreachable)
 		default:
 			// The host may well exist, and an error would abort its connections.

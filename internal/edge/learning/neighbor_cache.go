@@ -48,7 +48,8 @@ type bindingTask struct {
 	segment *tenants.Segment
 	purpose bindingPurpose
 	round   int
-	nonce   uint32
+	// nonce is that of the current round, and firstNonce that of round 0.
+	nonce, firstNonce uint32
 	// sequence is the number that an answer to the current round entitles the switch to advertise, and
 	// isNumbered means that the round waits for the clock to pass it.
 	sequence   fabric.Sequence
@@ -59,6 +60,8 @@ type bindingTask struct {
 	// advertised is the first number that the task advertised, or zero.
 	advertised       fabric.Sequence
 	dueAt, expiresAt fabric.Instant
+	// probedAt is when the last round was sent.
+	probedAt fabric.Instant
 	// nextSearchAt is the earliest time at which a request may cause another broadcast probe.
 	nextSearchAt fabric.Instant
 	isFinished   bool
@@ -76,6 +79,11 @@ type bindingTask struct {
 
 func (t *bindingTask) getClaim() ipClaim { return ipClaim{t.MAC, t.ip, t.rank, t.basis} }
 
+// isCurrentProbe reports whether probe is of the latest round, whose answer may be advertised under t.sequence.
+func (t *bindingTask) isCurrentProbe(probe packet.Probe) bool {
+	return !t.isNumbered && t.sequence != 0 && probe.Nonce&nonceBaseMask == t.nonce
+}
+
 // addressLearner is what a NeighborCache needs of the Learner.
 type addressLearner interface {
 	takeNonce() uint32
@@ -91,12 +99,15 @@ type NeighborCache struct {
 	forwarder *forwarding.Forwarder
 	addresses addressLearner
 
-	tasks       []*bindingTask
-	byMAC       map[localKey][]*bindingTask
-	scanAt      fabric.Instant
-	hasBindings bool
-	refreshAt   fabric.Instant
-	refreshStep int
+	tasks  []*bindingTask
+	byMAC  map[localKey][]*bindingTask
+	scanAt fabric.Instant
+	// echoLink is nil unless a task of the last scan awaits an echo. Its reply, which is of echoRequestedAt or later, brings the next scan forward.
+	echoLink        *links.Link
+	echoRequestedAt fabric.Instant
+	hasBindings     bool
+	refreshAt       fabric.Instant
+	refreshStep     int
 	// nextDuplicateLogAt has an entry for each rack that has had a duplicate IP address.
 	nextDuplicateLogAt map[fabric.RackID]fabric.Instant
 	destinations       destinationChecks
@@ -221,10 +232,11 @@ func (neighborCache *NeighborCache) advanceBindings(now fabric.Instant) {
 	if neighborCache.hasBindings && now >= neighborCache.refreshAt {
 		neighborCache.refreshBindings(now)
 	}
-	if len(neighborCache.tasks) == 0 || now < neighborCache.scanAt {
+	hasEchoReply := neighborCache.echoLink != nil && neighborCache.echoLink.HasAnsweredEcho(neighborCache.echoRequestedAt)
+	if len(neighborCache.tasks) == 0 || now < neighborCache.scanAt && !hasEchoReply {
 		return
 	}
-	neighborCache.scanAt = now.Add(bindingScanInterval)
+	neighborCache.scanAt, neighborCache.echoLink = now.Add(bindingScanInterval), nil
 	budget, spent := taskBudget, map[*tenants.Segment]int{}
 	// A task may start others, so they are removed afterwards.
 	for _, t := range neighborCache.tasks {
@@ -321,6 +333,9 @@ func (neighborCache *NeighborCache) runBindingTask(now fabric.Instant, t *bindin
 		if t.isFinished = !isHere || isRebound || !neighborCache.IsOnline || !t.link.IsWorking(); isRebound {
 			neighborCache.floodRequests(now, t)
 		}
+		if !t.isFinished && !t.isNumbered && !neighborCache.admitVerificationRound(now, t) {
+			return false
+		}
 		if t.round == verificationRounds {
 			t.purpose, t.expiresAt = bindingRefresh, now.Add(neighborCache.Config.AddressTimeout)
 		}
@@ -348,6 +363,9 @@ func (neighborCache *NeighborCache) runBindingTask(now fabric.Instant, t *bindin
 		latest, passedAt := neighborCache.Clock.ReadLatest(now, neighborCache.DefaultRoundTrip)
 		t.sequence = min(max(binding.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
 		t.nonce, t.dueAt, t.isNumbered = neighborCache.addresses.takeNonce(), passedAt, true
+		if t.round == 0 {
+			t.firstNonce = t.nonce
+		}
 		return false
 	}
 	for index := range count {
@@ -356,7 +374,7 @@ func (neighborCache *NeighborCache) runBindingTask(now fabric.Instant, t *bindin
 	if t.purpose == bindingVerify && t.round >= unicastVerificationRounds {
 		neighborCache.searchOwner(now, t)
 	}
-	t.round, t.dueAt, t.isNumbered = t.round+1, now.Add(interval), false
+	t.round, t.probedAt, t.dueAt, t.isNumbered = t.round+1, now, now.Add(interval), false
 	return true
 }
 
@@ -394,7 +412,7 @@ func (neighborCache *NeighborCache) receiveBindingReply(now fabric.Instant, l *l
 		neighborCache.refreshAddressIP(now, l, key.Key)
 	}
 	index := slices.IndexFunc(neighborCache.byMAC[key], func(t *bindingTask) bool {
-		return t.ip == ip && !t.isFinished && !t.isNumbered && t.sequence != 0 && probe.Nonce&nonceBaseMask == t.nonce
+		return t.ip == ip && !t.isFinished && (t.isCurrentProbe(probe) || t.isVerificationProbe(probe))
 	})
 	if index < 0 {
 		return
@@ -414,6 +432,9 @@ func (neighborCache *NeighborCache) receiveBindingReply(now fabric.Instant, l *l
 		if t.isFinished = true; !isBound && isRankNeeded {
 			neighborCache.confirmBinding(now, l, t.segment, t.getClaim())
 		}
+		return
+	case !t.isCurrentProbe(probe):
+		// A late answer entitles the switch to no number.
 		return
 	case t.purpose.isClaim() && neighborCache.deferClaim(now, t):
 		if t.isReclaim {

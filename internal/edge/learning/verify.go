@@ -117,7 +117,7 @@ func (neighborCache *NeighborCache) startVerification(now fabric.Instant, l *lin
 		neighborCache.confirmBinding(now, l, tenant, ipClaim{mac: request.owner, ip: request.ip})
 	case current == nil || current.isFinished || current.purpose == bindingRefresh && current.round < unicastVerificationRounds:
 		current = neighborCache.startBindingTask(now, l, tenant, request.owner, request.ip, bindingVerify)
-	case current.purpose == bindingRefresh && now >= current.nextSearchAt:
+	case current.purpose == bindingRefresh && now >= current.nextSearchAt && neighborCache.tenants.AdmitSearch(now, tenant):
 		// The owner has missed probes, and its address timeout keeps running.
 		current.nextSearchAt = now.Add(getProbeTimeout(0))
 		neighborCache.searchOwner(now, current)
@@ -130,6 +130,27 @@ func (neighborCache *NeighborCache) startVerification(now fabric.Instant, l *lin
 			neighborCache.floodRequests(now, current)
 		}
 	}
+}
+
+// isVerificationProbe reports whether t is a verification, and probe is of any of its rounds.
+func (t *bindingTask) isVerificationProbe(probe packet.Probe) bool {
+	return t.purpose == bindingVerify && t.round > 0 && (probe.Nonce-t.firstNonce)&nonceBaseMask <= (t.nonce-t.firstNonce)&nonceBaseMask
+}
+
+// admitVerificationRound reports whether the next round of t, which is due, may start. The last one counts as missed only once the rack
+// has answered a later echo, and a sibling that relays the answer has had time to get a core (journal/late-answers.md).
+func (neighborCache *NeighborCache) admitVerificationRound(now fabric.Instant, t *bindingTask) bool {
+	switch {
+	case t.round == 0:
+		return true
+	case !neighborCache.Stall.HasElapsed(now, t.dueAt):
+		return false
+	case !t.link.HasAnsweredEcho(t.probedAt):
+		neighborCache.links.RequestEcho(now, t.link, t.probedAt)
+		neighborCache.echoLink, neighborCache.echoRequestedAt = t.link, t.probedAt
+		return false
+	}
+	return t.round < unicastVerificationRounds || t.round == verificationRounds || neighborCache.tenants.AdmitSearch(now, t.segment)
 }
 
 // searchOwner broadcasts a probe for the IP of t, and the requests for it. It also ends the answers for that IP, unless a paused VM

@@ -20,6 +20,16 @@ func (s *Set) sendLinkEcho(now fabric.Instant, l *Link) {
 	})
 }
 
+// HasAnsweredEcho reports whether the rack has answered an echo that was sent after sentAt. It has then read the frames of sentAt, unless they were lost.
+func (l *Link) HasAnsweredEcho(sentAt fabric.Instant) bool { return l.echoAnsweredAt > sentAt }
+
+// RequestEcho sends an echo for HasAnsweredEcho(sentAt), unless one is in flight. It repeats that once per BFD interval.
+func (s *Set) RequestEcho(now fabric.Instant, l *Link, sentAt fabric.Instant) {
+	if l.echoRequestedAt <= sentAt || now.Sub(l.echoRequestedAt) >= s.Config.BFDInterval {
+		s.sendLinkEcho(now, l)
+	}
+}
+
 // replaceDelayedToken repeats a token that was delayed on its way to the rack, as in a cold start.
 // Each unmanaged move into the rack waits for as long as the token is behind.
 func (s *Set) replaceDelayedToken(now fabric.Instant, l *Link) {
