@@ -36,6 +36,8 @@ On demand, a switch now follows the IP of every address that it holds, and forge
 
 ## The index
 
+Most tables have since got [a filter in its place](ip-index-memory.md).
+
 | option | result |
 |---|---|
 | Scan, and build the map after 255 scans (a prototype) | the result still depends on whether the map exists, unless each new address scans: about 30 µs per creation and switch at 20,000 addresses (estimated) |

@@ -65,8 +65,8 @@ func (headroom gcHeadroom) keepConstant() {
 		liveBytes := live[0].Value.Uint64()
 		percent := headroom.computePercent(liveBytes)
 		if liveBytes > previousBytes+headroom.bytes/2 {
-			// A table is arriving, so a collection would find little garbage.
-			percent = defaultGCPercent
+			// A table may be arriving, so the headroom covers as much growth again.
+			percent = max(percent, min(defaultGCPercent, int(100*(liveBytes-previousBytes)/liveBytes)))
 		}
 		if previousBytes = liveBytes; percent != current {
 			current = percent

@@ -7,11 +7,17 @@ import (
 	"bilvane.example/evpn/api/fabric"
 )
 
-// The index of Address.IP takes about 6 bytes a record. Every merge maintains it, so no lookup builds one, and a move does not touch it.
+// The index of Address.IP takes about 6 bytes a record, so only a large table or one with frequent lookups has it. Any other is scanned,
+// unless its ipFilter rules the IP out. No result depends on the form, and a move touches neither (journal/ip-index-memory.md).
 
 const (
-	// A table of up to maxScannedCount records has no index. One of over maxUnshardedCount has 1 << shardBits shards, which grow separately.
-	maxScannedCount, maxUnshardedCount, shardBits = 128, 1 << 13, 8
+	// A table of up to maxScannedCount records has neither a filter nor an index. One of over maxFilteredCount always has the index.
+	maxScannedCount, maxFilteredCount = 128, 1 << 15
+	// An index of over maxUnshardedCount records has 1 << shardBits shards, which grow separately.
+	maxUnshardedCount, shardBits = 1 << 13, 8
+	// A table has the index from a lookupScore of hotScore, at which its scans have cost as much as the build. A lookup that finds an
+	// owner adds hitScore. Any other adds 1, because the creation of each address causes one.
+	hitScore, hotScore = 16, 32 * hitScore
 	// locatorBits is the length of the prefix of a MAC's hash that a slot holds.
 	locatorBits = 15
 	// maxEqualTagCount bounds the slots of one IP, which would otherwise lengthen the probe sequences of others.
@@ -21,9 +27,12 @@ const (
 	minShardSize, maxReservedFactor = 8, 64
 )
 
-// ipIndex is a multimap from an IP to the live records that have it. nil is the index of a table that has none.
+// ipIndex is a multimap from an IP to the live records that have it, or without shards only a filter. nil is that of a small table.
 type ipIndex struct {
 	shards []ipShard
+	filter ipFilter
+	// lookupScore counts the lookups since AgeIPIndex, if they have needed a scan or would have without the shards.
+	lookupScore int
 	// seed keeps a tenant from choosing IPs that collide.
 	seed uint64
 	// overflow holds, in ascending order, the hashes of the MACs that maxEqualTagCount has left without a slot.
@@ -93,31 +102,40 @@ func (shard *ipShard) remove(slot ipSlot) {
 }
 
 func getShardCount(recordCount int) int {
-	switch {
-	case recordCount <= maxScannedCount:
-		return 0
-	case recordCount <= maxUnshardedCount:
+	if recordCount <= maxUnshardedCount {
 		return 1
 	}
 	return 1 << shardBits
 }
 
-func (index *ipIndex) countShards() int {
-	if index == nil {
-		return 0
+// isOutgrown reports whether a table of recordCount needs another index.
+func (index *ipIndex) isOutgrown(recordCount int) bool {
+	switch {
+	case index == nil:
+		return recordCount > maxScannedCount
+	case index.shards == nil:
+		return recordCount > maxFilteredCount || index.filter.isFull()
 	}
-	return len(index.shards)
+	return getShardCount(recordCount) > len(index.shards)
+}
+
+func (index *ipIndex) hashIP(ip fabric.IPv4) uint64 {
+	return mix(uint64(ip)^index.seed, 0x9e3779b97f4a7c15) * 0xd6e8feb86659fd93
 }
 
 // locate returns the shard of ip, and its slot for the MAC with hash.
 func (index *ipIndex) locate(ip fabric.IPv4, hash uint64) (*ipShard, ipSlot) {
-	ipHash := mix(uint64(ip)^index.seed, 0x9e3779b97f4a7c15) * 0xd6e8feb86659fd93
+	ipHash := index.hashIP(ip)
 	return &index.shards[int(ipHash>>32)&(len(index.shards)-1)], ipSlot(ipHash>>48<<16 | hash>>(hashBits-locatorBits)<<1 | 1)
 }
 
 func (index *ipIndex) add(e *entry) {
 	ip := e.getIP()
 	if index == nil || ip == 0 {
+		return
+	}
+	if index.shards == nil {
+		index.filter.add(index.hashIP(ip))
 		return
 	}
 	shard, slot := index.locate(ip, e.getHash())
@@ -138,7 +156,7 @@ func (index *ipIndex) add(e *entry) {
 
 func (index *ipIndex) remove(e *entry) {
 	ip := e.getIP()
-	if index == nil || ip == 0 {
+	if index == nil || index.shards == nil || ip == 0 {
 		return
 	}
 	hashes := index.overflow[ip]
@@ -153,6 +171,15 @@ func (index *ipIndex) remove(e *entry) {
 	}
 }
 
+// indexIP follows the change that has stored e.
+func (s *Segment) indexIP(e *entry) {
+	if s.byIP.isOutgrown(int(s.count)) {
+		s.buildIPIndex(int(s.count))
+	} else {
+		s.byIP.add(e)
+	}
+}
+
 // reserveIPIndex saves the resizes of a copy that will have about estimate records, of which count have arrived. A tenant's
 // MACs can make that estimate far too high.
 func (s *Segment) reserveIPIndex(count, estimate int) {
@@ -161,15 +188,34 @@ func (s *Segment) reserveIPIndex(count, estimate int) {
 	}
 }
 
-// buildIPIndex makes room for count records.
-func (s *Segment) buildIPIndex(count int) {
-	shardCount := getShardCount(count)
-	if s.byIP = nil; shardCount == 0 {
+// AgeIPIndex frees the index of a table that has had few lookups since the last call.
+func (s *Segment) AgeIPIndex() {
+	if s.byIP == nil {
 		return
 	}
-	s.byIP = &ipIndex{shards: make([]ipShard, shardCount), seed: rand.Uint64()}
+	isIdle := s.byIP.shards != nil && s.byIP.lookupScore < hotScore && s.count <= maxFilteredCount
+	if s.byIP.lookupScore = 0; isIdle {
+		s.byIP = nil
+		s.buildIPIndex(int(s.count))
+	}
+}
+
+// buildIPIndex makes room for count records. A table that has shards keeps that form.
+func (s *Segment) buildIPIndex(count int) {
+	previous := s.byIP
+	if s.byIP = nil; count <= maxScannedCount {
+		return
+	}
+	if s.byIP = (&ipIndex{seed: rand.Uint64()}); previous != nil {
+		s.byIP.lookupScore = previous.lookupScore
+	}
+	if count > maxFilteredCount || previous != nil && (previous.shards != nil || previous.lookupScore >= hotScore) {
+		s.byIP.shards = make([]ipShard, getShardCount(count))
+	} else {
+		s.byIP.filter = makeIPFilter(count)
+	}
 	for index := range s.byIP.shards {
-		s.byIP.shards[index].resize(7 * count / 5 / shardCount)
+		s.byIP.shards[index].resize(7 * count / 5 / len(s.byIP.shards))
 	}
 	for _, b := range s.buckets {
 		for index := range b.entries {
@@ -196,9 +242,10 @@ func (s *Segment) appendHashesWithIP(hashes []uint64, ip fabric.IPv4, start, end
 func (s *Segment) AppendOwners(records []fabric.Address, ip fabric.IPv4) []fabric.Address {
 	hashes := make([]uint64, 0, 4)
 	switch {
-	case ip == 0 || s.count == 0:
-	case s.byIP == nil:
-		hashes = s.appendHashesWithIP(hashes, ip, 0, hashLimit)
+	case ip == 0 || s.count == 0, s.byIP != nil && s.byIP.shards == nil && !s.byIP.filter.mayContain(s.byIP.hashIP(ip)):
+		return records
+	case s.byIP == nil || s.byIP.shards == nil:
+		hashes = s.scanHashesWithIP(hashes, ip)
 	default:
 		shard, key := s.byIP.locate(ip, 0)
 		for position := shard.getHome(key); shard.slots[position] != 0; position = shard.getNext(position) {
@@ -211,7 +258,36 @@ func (s *Segment) AppendOwners(records []fabric.Address, ip fabric.IPv4) []fabri
 		slices.Sort(hashes)
 		hashes = slices.Compact(hashes)
 	}
+	s.countLookup(len(hashes) > 0)
 	return s.appendHashes(records, hashes[:min(len(hashes), maxOwnerCount)])
+}
+
+// scanHashesWithIP appends the hashes of the live records that have ip, and stops soon after maxOwnerCount.
+func (s *Segment) scanHashesWithIP(hashes []uint64, ip fabric.IPv4) []uint64 {
+	for position := 0; position < len(s.buckets) && len(hashes) < maxOwnerCount; position++ {
+		entries := s.buckets[position].entries
+		for index := range entries {
+			if e := &entries[index]; e.value == uint32(ip) && !e.isWithdrawn() {
+				hashes = append(hashes, e.getHash())
+			}
+		}
+	}
+	return hashes
+}
+
+func (s *Segment) countLookup(hasOwner bool) {
+	index := s.byIP
+	if index == nil || index.lookupScore >= hotScore {
+		return
+	}
+	if hasOwner {
+		index.lookupScore += hitScore
+	} else if index.shards == nil {
+		index.lookupScore++
+	}
+	if index.lookupScore >= hotScore && index.shards == nil {
+		s.buildIPIndex(int(s.count))
+	}
 }
 
 // getIP returns zero for a tombstone.

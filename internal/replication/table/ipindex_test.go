@@ -11,7 +11,7 @@ import (
 
 // The table grows through each form of the index and shrinks again. One IP has more owners than maxOwnerCount.
 func TestIPIndexEqualsAScanAtEverySize(t *testing.T) {
-	const macCount, sharedIP = 3 * maxUnshardedCount, 1
+	const macCount, sharedIP = 2 * maxFilteredCount, 1
 	random, s := rand.New(rand.NewPCG(1, 2)), NewSegment(1)
 	for step := range 4 * macCount {
 		record := fabric.Address{Key: fabric.Key{VNI: 1, MAC: fabric.MAC(random.IntN(macCount))}, Sequence: fabric.Sequence(step), Rack: 1, IP: fabric.IPv4(random.IntN(macCount))}
@@ -24,7 +24,10 @@ func TestIPIndexEqualsAScanAtEverySize(t *testing.T) {
 		if s.Merge(&record); step%macCount == macCount-1 {
 			s.DeleteFunc(func(*fabric.Address, bool) bool { return random.IntN(2+step/macCount*100) > 0 })
 		}
-		if step%macCount > 300 && step%499 != 0 {
+		if step%5000 == 0 {
+			s.AgeIPIndex()
+		}
+		if step%macCount > 300 && step%1499 != 0 {
 			continue
 		}
 		var everything Difference
@@ -36,6 +39,33 @@ func TestIPIndexEqualsAScanAtEverySize(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyFrequentLookupsKeepTheIPIndex(t *testing.T) {
+	records := generateDistinctRecords(20_000)
+	s := NewSegment(records[0].VNI)
+	for index := range records {
+		// A switch looks for a rival of each new address.
+		records[index].IP = fabric.IPv4(index + 1)
+		s.FindIPOwner(records[index].IP.ToIP())
+		s.Merge(&records[index])
+	}
+	requireForm := func(step string, isIndexed bool) {
+		t.Helper()
+		if hasShards, filterSize := s.byIP.shards != nil, 8*len(s.byIP.filter.words); hasShards != isIndexed || filterSize > 2*len(records) {
+			t.Fatalf("%s: the table has the index: %t, and a filter of %d bytes; expected %t and at most 2 bytes a record", step, hasShards, filterSize, isIndexed)
+		}
+	}
+	requireForm("after the creations", false)
+	for _, record := range records[:hotScore/hitScore] {
+		if owner := s.FindIPOwner(record.IP.ToIP()); owner.MAC != record.MAC {
+			t.Fatalf("the owner of %v is %v, expected %v", record.IP, owner.MAC, record.MAC)
+		}
+	}
+	s.AgeIPIndex()
+	requireForm("after a period with lookups", true)
+	s.AgeIPIndex()
+	requireForm("after a period without lookups", false)
 }
 
 func TestMigrationOfFormerOwnerOnlyDisputesBinding(t *testing.T) {

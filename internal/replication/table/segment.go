@@ -128,14 +128,16 @@ func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isAppl
 		return existing.Location(), false
 	}
 	s.account(b, current, -1)
-	if existing.IP != packed.getIP() {
+	hasNewIP := existing.IP != packed.getIP()
+	if hasNewIP {
 		s.byIP.remove(current)
-		s.byIP.add(&packed)
 	}
 	packed.location |= current.location & markFlag
 	*current = packed
 	s.revisions.replace(hash, existing.Revision, address.Revision)
-	s.account(b, current, 1)
+	if s.account(b, current, 1); hasNewIP {
+		s.indexIP(current)
+	}
 	s.limitTracked()
 	return existing.Location(), true
 }
@@ -167,11 +169,7 @@ func (s *Segment) insert(b *bucket, index int, packed entry) {
 	}
 	b.entries[index] = packed
 	s.account(b, &packed, 1)
-	if getShardCount(int(s.count)) > s.byIP.countShards() {
-		s.buildIPIndex(int(s.count))
-	} else {
-		s.byIP.add(&packed)
-	}
+	s.indexIP(&packed)
 	if int(s.count) > maxMeanBucketSize<<s.bits || size >= maxBucketSize && s.bits < maxEagerBits {
 		s.split()
 	}
