@@ -21,6 +21,36 @@ func (endedAt handshakeTime) GetHandshakeTime(fabric.Endpoint) fabric.Instant {
 	return fabric.Instant(endedAt)
 }
 
+func (endedAt handshakeTime) GetDepartureTime(_ fabric.Instant, _ fabric.Endpoint, sentAt fabric.Instant) fabric.Instant {
+	return max(sentAt, fabric.Instant(endedAt))
+}
+
+// unreadHandshakes is a node.Sealing whose handshakes wait in a backlog of the data socket.
+type unreadHandshakes struct{ handshakeTime }
+
+func (unreadHandshakes) GetDepartureTime(now fabric.Instant, _ fabric.Endpoint, _ fabric.Instant) fabric.Instant {
+	return now.Add(time.Millisecond)
+}
+
+func TestUnreadHandshakeNeitherSteersNorFailsItsTunnel(t *testing.T) {
+	f, sibling := newConvergedFixture(t), peeringtest.NewIdentity(9)
+	f.send(&wire.Attachments{Records: []fabric.Attachment{{Rack: remoteRack, Switch: sibling.RouterID, Sequence: 1, Endpoint: sibling.Address, State: fabric.LinkUp}}},
+		&wire.Reachability{Added: []fabric.RouterID{sibling.RouterID}})
+	f.edge.device.Sealing = unreadHandshakes{}
+	for port := range uint16(32) {
+		f.receiveFrame(packet.AppendUDP(nil, &packet.UDP{SourceMAC: localMAC, DestinationMAC: remoteMAC, SourceIP: 1, DestinationIP: 2, SourcePort: port}))
+		f.RunFor(20 * time.Millisecond)
+	}
+	counters := &f.edge.device.Counters
+	if counters.TunnelFailures != 0 || counters.Steered != 0 {
+		t.Errorf("%d tunnels have failed and %d frames were steered, expected 0", counters.TunnelFailures, counters.Steered)
+	}
+	f.edge.device.Sealing = handshakeTime(0)
+	if f.RunFor(300 * time.Millisecond); counters.TunnelFailures != 1 {
+		t.Errorf("%d tunnels have failed after the backlog, expected 1", counters.TunnelFailures)
+	}
+}
+
 func TestHandshakeAnswersIsolationCheck(t *testing.T) {
 	for _, isDuringCheck := range []bool{false, true} {
 		f := newFixture(t)

@@ -112,6 +112,9 @@ type Sealing interface {
 	StartHandshake(peer fabric.Endpoint)
 	// GetHandshakeTime returns when the last handshake with peer ended, or zero. An earlier datagram may have waited until then.
 	GetHandshakeTime(peer fabric.Endpoint) fabric.Instant
+	// GetDepartureTime returns from when the answer to a datagram that was sent to peer at sentAt is awaited. That is later if the datagram
+	// has waited for a handshake, or waits for one whose reply may be in the backlog of this node's socket.
+	GetDepartureTime(now fabric.Instant, peer fabric.Endpoint, sentAt fabric.Instant) fabric.Instant
 }
 
 // Host tells a machine about the computer that it shares with other nodes.

@@ -91,12 +91,12 @@ func (echo *echoState) getRoundTrip(r *Remote) time.Duration {
 	return r.tunnel.GetRoundTrip(echo.selector.DefaultRoundTrip)
 }
 
-// getDepartureTime returns when a request of sentAt has left for r, which is later if it has waited for a handshake.
-func (echo *echoState) getDepartureTime(r *Remote, sentAt fabric.Instant) fabric.Instant {
+// getDepartureTime returns when a request of sentAt has left for r, which is later if it has needed a handshake.
+func (echo *echoState) getDepartureTime(now fabric.Instant, r *Remote, sentAt fabric.Instant) fabric.Instant {
 	if echo.selector.Sealing == nil {
 		return sentAt
 	}
-	return max(sentAt, echo.selector.Sealing.GetHandshakeTime(r.Endpoint))
+	return echo.selector.Sealing.GetDepartureTime(now, r.Endpoint, sentAt)
 }
 
 // RetestTunnels tests the failed tunnels to the members of rack, and with includesUnreachable, those
@@ -139,7 +139,7 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 	maxRoundTrip := max(tuning.MaxRoundTrip, s.DefaultRoundTrip+bfd.DetectMultiplier*config.DefaultBFDInterval)
 	// An idle switch reads the liveness channel only once per BFD interval, at either end.
 	maxRoundTrip += 2 * max(0, s.Config.BFDInterval-config.DefaultBFDInterval)
-	if now.Sub(sentAt) > maxRoundTrip && now.Sub(s.echo.getDepartureTime(r, sentAt)) > maxRoundTrip {
+	if now.Sub(sentAt) > maxRoundTrip && now.Sub(s.echo.getDepartureTime(now, r, sentAt)) > maxRoundTrip {
 		// A pause of either end has delayed the reply.
 		return
 	}
@@ -203,7 +203,7 @@ func (echo *echoState) watchTunnel(now fabric.Instant, gracePeriod bfd.GracePeri
 	if t.GetHealth(now, s.DefaultRoundTrip); now < t.GetUnansweredTime().Add(timeout) {
 		return fabric.Never
 	}
-	departedAt := echo.getDepartureTime(r, t.GetUnansweredTime())
+	departedAt := echo.getDepartureTime(now, r, t.GetUnansweredTime())
 	overdueAt := departedAt.Add(timeout)
 	if now < overdueAt {
 		return fabric.Never

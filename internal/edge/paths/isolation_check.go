@@ -80,6 +80,13 @@ func (check *isolationCheck) countHandshakes() {
 	}
 }
 
+// mayHaveUnreadHandshake reports whether the reply of a silent witness to its hello may have arrived before dueAt, and wait in the socket.
+func (check *isolationCheck) mayHaveUnreadHandshake(now fabric.Instant) bool {
+	return slices.ContainsFunc(check.silent, func(witness *Remote) bool {
+		return now < check.selector.echo.getDepartureTime(now, witness, check.dueAt)
+	})
+}
+
 // isRetired reports whether every link of the switch has been removed, so that its silence means nothing.
 func (r *Remote) isRetired() bool { return len(r.racks) == 0 && r.Endpoint.Port != 0 }
 
@@ -144,7 +151,7 @@ func (check *isolationCheck) advanceIsolationCheck(now fabric.Instant, gracePeri
 		} else {
 			check.dueAt = now.Add(s.DefaultRoundTrip + interval/2 + gracePeriod.Slack)
 		}
-	case gracePeriod.ShouldDefer(now, check.dueAt):
+	case gracePeriod.ShouldDefer(now, check.dueAt) || check.mayHaveUnreadHandshake(now):
 		return gracePeriod.GetReviewAt(now, check.dueAt)
 	case now < gracePeriod.Until:
 		check.dueAt = gracePeriod.Until

@@ -17,6 +17,10 @@ func (s *Selector) getHealth(now fabric.Instant, rack *Rack, via *Remote) steeri
 		return rack.Link.GetHealth(now)
 	}
 	health := via.tunnel.GetHealth(now, s.DefaultRoundTrip)
+	if sentAt := via.tunnel.GetUnansweredTime(); health == steering.Silent && s.Sealing != nil {
+		// The time of a handshake is no lateness of the tunnel.
+		health = via.tunnel.GetHealth(now.Add(sentAt.Sub(s.echo.getDepartureTime(now, via, sentAt))), s.DefaultRoundTrip)
+	}
 	if rack.hasLossyMember && rack.findMember(via).hasLossyLink {
 		return min(health, steering.Lossy)
 	}

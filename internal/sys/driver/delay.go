@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"bilvane.example/evpn/api/fabric"
 )
 
 // receiveOptions has room for the control messages UDP_GRO and SO_TIMESTAMPNS.
@@ -50,3 +52,34 @@ func (driver *Driver) measureBuffer(hasBacklog bool) {
 
 // GetBufferUsage returns the fraction of the data socket's buffer that was in use after its last read.
 func (driver *Driver) GetBufferUsage() float64 { return driver.receiver.bufferUsage }
+
+// dataBacklog describes the unread datagrams of the data socket.
+type dataBacklog struct {
+	// oldestAt is a lower bound of their arrivals, or zero if there is none.
+	oldestAt fabric.Instant
+	// isDated means that the socket has been empty since enableArrivalTimes. The kernel dates an earlier datagram at its read.
+	isDated bool
+}
+
+// recordBacklog follows a read or a poll of the data socket.
+func (driver *Driver) recordBacklog(isEmpty bool) {
+	switch backlog := &driver.loop.backlog; {
+	case isEmpty:
+		*backlog = dataBacklog{isDated: driver.receiver.hasArrivalTimes}
+	case backlog.isDated:
+		backlog.oldestAt = Now().Add(-max(0, driver.receiver.delay))
+	case backlog.oldestAt == 0:
+		backlog.oldestAt = driver.loop.completePollAt
+	}
+}
+
+// GetBacklogAge returns for how long the oldest unread datagram of the data socket may have waited, or zero if the last read has left none.
+func (driver *Driver) GetBacklogAge(now fabric.Instant) time.Duration {
+	if driver.loop.backlog.oldestAt == 0 {
+		return 0
+	}
+	return min(max(0, now.Sub(driver.loop.backlog.oldestAt)), maxBacklogAge)
+}
+
+// maxBacklogAge bounds GetBacklogAge after a step of the wall clock, and in a backlog that is not dated.
+const maxBacklogAge = time.Second

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -51,6 +52,7 @@ type loopState struct {
 	// hasUnreadInput means that the last poll was truncated, or that its events or a round of bulk
 	// reads are still being handled.
 	hasUnreadInput bool
+	backlog        dataBacklog
 }
 
 // Run drives machine until ctx is canceled or Release is called, then closes the sockets and
@@ -144,6 +146,9 @@ func (driver *Driver) pollInput(polledAt fabric.Instant) error {
 	if eventCount == maxEventsPerPoll {
 		driver.loop.hasPendingWork = true
 	}
+	if eventCount < maxEventsPerPoll && !slices.ContainsFunc(driver.loop.events[:eventCount], func(event unix.EpollEvent) bool { return getToken(&event) == dataToken }) {
+		driver.recordBacklog(true)
+	}
 	driver.loop.hasUnreadInput = true
 	driver.streams.bulkReads.continueRound()
 	startedAt, inputTime := fabric.Instant(0), minInputTime
@@ -166,9 +171,9 @@ func (driver *Driver) pollInput(polledAt fabric.Instant) error {
 			driver.runTasks()
 		case dataToken:
 			driver.drainLiveness()
-			if !driver.receiveDatagrams(driver.dataFD, node.DataChannel, maxDataBatches, Now().Add(inputTime)) {
-				driver.loop.hasPendingWork = true
-			}
+			isEmpty := driver.receiveDatagrams(driver.dataFD, node.DataChannel, maxDataBatches, Now().Add(inputTime))
+			driver.loop.hasPendingWork = driver.loop.hasPendingWork || !isEmpty
+			driver.recordBacklog(isEmpty)
 		case vxlanToken:
 			driver.drainLiveness()
 			if !driver.receiveDatagrams(driver.vxlanFD, node.VXLANChannel, maxDataBatches, Now().Add(inputTime)) {

@@ -49,6 +49,8 @@ type pendingHandshake struct {
 	sentAt    fabric.Instant
 	held      []heldDatagram
 	heldBytes int
+	// heldSince is when the first datagram began to wait for this handshake, or zero.
+	heldSince fabric.Instant
 }
 
 // getPairSecret returns the secret with id that this node shares with the peer at endpoint.
@@ -78,7 +80,7 @@ func (layer *Layer) sendHandshake(to fabric.Endpoint, message []byte) {
 	layer.deferred = append(layer.deferred, deferredHandshake{to, message})
 }
 
-// sendHello starts or repeats a handshake, at a limited rate. It offers each of ids, the last first.
+// sendHello starts or repeats a handshake, at a limited rate, and not while the reply may be unread. It offers each of ids, the last first.
 func (layer *Layer) sendHello(now fabric.Instant, target *peer, ids []config.SecretID) {
 	interval := urgentHelloInterval
 	if layer.settings.Mode == config.SealingAccept || target.getSendingSession() != nil && !target.mayHaveRestarted {
@@ -91,7 +93,7 @@ func (layer *Layer) sendHello(now fabric.Instant, target *peer, ids []config.Sec
 		target.pending, layer.handshaking[target.Endpoint] = &pendingHandshake{}, target
 		binary.BigEndian.PutUint64(target.pending.value[:], uint64(time.Now().UnixNano()))
 		_, _ = rand.Read(target.pending.value[8:]) // It never fails.
-	} else if now.Sub(target.pending.sentAt) < interval {
+	} else if now.Sub(target.pending.sentAt) < interval+layer.GetBacklogAge(now) {
 		return
 	}
 	target.pending.sentAt = now

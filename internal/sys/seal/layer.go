@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 	"unsafe"
 
 	"bilvane.example/evpn/api"
@@ -55,6 +56,8 @@ type Network interface {
 	node.Network
 	// SendInFlow is Send with the result of packet.HashDatagramFlow, which a sealed datagram hides.
 	SendInFlow(channel node.Channel, to fabric.Endpoint, payload []byte, flow uint64)
+	// GetBacklogAge returns for how long the oldest unread datagram of the data channel may have waited, or zero if the last read has left none.
+	GetBacklogAge(now fabric.Instant) time.Duration
 }
 
 // Layer is the node.Network of a machine, and the node.Machine of the network below. Streams and VXLAN pass unchanged.

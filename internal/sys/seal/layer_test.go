@@ -31,11 +31,14 @@ type testNetwork struct {
 type testHost struct {
 	node.Network
 	node.Machine
-	network  *testNetwork
-	endpoint fabric.Endpoint
-	layer    *Layer
-	received []string
+	network    *testNetwork
+	endpoint   fabric.Endpoint
+	layer      *Layer
+	received   []string
+	backlogAge time.Duration
 }
+
+func (host *testHost) GetBacklogAge(fabric.Instant) time.Duration { return host.backlogAge }
 
 func (host *testHost) GetSendBuffer() []byte { return nil }
 
@@ -411,4 +414,25 @@ func TestPeersWithoutCommonSessionRecover(t *testing.T) {
 	second.received = nil
 	first.sendText(second, "b")
 	second.expectReceived(t, "b")
+}
+
+func TestHelloIsNotMissedWhileItsReplyMayBeUnread(t *testing.T) {
+	network, first, second := startPair(required)
+	sentAt := network.now
+	first.sendText(second, "a")
+	network.deliverHop()
+	for range 3 {
+		first.backlogAge += 4 * urgentHelloInterval
+		network.advanceTime(4 * urgentHelloInterval)
+		first.sendText(second, "b")
+	}
+	if departedAt := first.layer.GetDepartureTime(network.now, second.endpoint, sentAt); departedAt != network.now || len(network.inFlight) != 1 {
+		t.Errorf("the departure is %v ago with %d datagrams in flight, expected 0 s and only the reply", network.now.Sub(departedAt), len(network.inFlight))
+	}
+	first.backlogAge, network.inFlight = 0, nil
+	if departedAt := first.layer.GetDepartureTime(network.now, second.endpoint, sentAt); departedAt != sentAt {
+		t.Errorf("without a backlog the departure is %v after the send, expected 0 s", departedAt.Sub(sentAt))
+	}
+	first.sendText(second, "c")
+	second.expectReceived(t, "a", "b", "b", "b", "c")
 }

@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"cmp"
 	"crypto/cipher"
 	"encoding/json"
 	"fmt"
@@ -150,6 +151,18 @@ func (layer *Layer) GetHandshakeTime(endpoint fabric.Endpoint) fabric.Instant {
 	return 0
 }
 
+// GetDepartureTime implements node.Sealing.
+func (layer *Layer) GetDepartureTime(now fabric.Instant, endpoint fabric.Endpoint, sentAt fabric.Instant) fabric.Instant {
+	target := layer.peers[endpoint]
+	switch {
+	case target == nil:
+		return sentAt
+	case target.pending == nil || target.pending.heldSince == 0:
+		return max(sentAt, target.repliedAt)
+	}
+	return max(sentAt, target.pending.heldSince).Add(layer.GetBacklogAge(now))
+}
+
 // releaseHeld follows a proof that target has its sessions.
 func (layer *Layer) releaseHeld(now fabric.Instant, target *peer) {
 	if target.mayHaveRestarted = false; target.pending != nil && target.getSendingSession() != nil {
@@ -158,7 +171,7 @@ func (layer *Layer) releaseHeld(now fabric.Instant, target *peer) {
 			layer.sendSealed(held.channel, target, held.payload)
 		}
 		layer.heldBytes -= target.pending.heldBytes
-		target.pending.held, target.pending.heldBytes = nil, 0
+		target.pending.held, target.pending.heldBytes, target.pending.heldSince = nil, 0, 0
 	}
 }
 
@@ -168,7 +181,8 @@ func (layer *Layer) holdDatagram(target *peer, channel node.Channel, payload []b
 		layer.status.NoKey++
 		return
 	}
-	pending.held = append(pending.held, heldDatagram{channel, layer.getNow(), slices.Clone(payload)})
+	now := layer.getNow()
+	pending.held, pending.heldSince = append(pending.held, heldDatagram{channel, now, slices.Clone(payload)}), cmp.Or(pending.heldSince, now)
 	pending.heldBytes += size
 	layer.heldBytes += size
 }
@@ -192,7 +206,7 @@ func (layer *Layer) sweepPeers(now fabric.Instant) {
 		if layer.expireHeld(now, target.pending); len(target.pending.held) > 0 {
 			layer.sendHello(now, target, layer.secretIDs)
 		}
-		if now.Sub(target.pending.sentAt) < handshakeTimeout {
+		if now.Sub(target.pending.sentAt) < handshakeTimeout+layer.GetBacklogAge(now) {
 			continue
 		}
 		delete(layer.handshaking, endpoint)
