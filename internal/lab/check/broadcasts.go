@@ -111,7 +111,8 @@ func (w *worker) checkConsecutiveLosses(id fabric.RackID, losses []broadcastLoss
 // designated forwarder of the final ones. It appends to losses each lost background broadcast that
 // had a physical path and met no re-election.
 func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []broadcastLoss) []broadcastLoss {
-	target, broadcasts, isMismatched := &w.racks[id], host.segment.broadcasts, false
+	target, broadcasts := &w.racks[id], host.segment.broadcasts
+	var finals []finalBroadcast
 	flightTime := flightGracePeriod + w.oracle.getLongestRTT()
 	for _, index := range broadcasts[sort.Search(len(broadcasts), func(index int) bool { return w.packets[broadcasts[index]].sentAt >= host.start }):] {
 		sent := &w.packets[index]
@@ -127,24 +128,42 @@ func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []broad
 		arrivalLimit := sent.sentAt.Add(flightTime)
 		switch {
 		case sent.sentAt >= w.run.SettledAt:
-			isMismatched = isMismatched || (len(receipts) > 0 || arrivalLimit < w.end) && !w.verifyForwarder(target, sent, receipts)
+			if len(receipts) > 0 {
+				finals = append(finals, finalBroadcast{sent, target.formatReceiptLink(receipts[0])})
+			} else if arrivalLimit < w.end {
+				finals = append(finals, finalBroadcast{sent, noForwarder})
+			}
 		case len(receipts) == 0 && !sent.isProbe && arrivalLimit < host.end:
 			if reason, hasPath := w.explainBroadcastLoss(sent, id, host, arrivalLimit); hasPath {
 				losses = append(losses, broadcastLoss{sent, reason})
 			}
 		}
 	}
+	w.verifyForwarders(target, finals)
 	return losses
 }
 
-func (w *worker) verifyForwarder(target *rack, sent *packet, receipts []receipt) bool {
-	expected, actual := electForwarder(target.links, sent.destination.VNI), "no switch"
-	if len(receipts) > 0 {
-		actual = target.formatReceiptLink(receipts[0])
+const noForwarder = "no switch"
+
+// finalBroadcast is a broadcast from after history.Run.SettledAt, and the name of the switch that has delivered it to one rack.
+type finalBroadcast struct {
+	*packet
+	forwarder string
+}
+
+// verifyForwarders requires each of finals, which are of one tenant segment, from the designated forwarder of target. A real process
+// can wait 25 ms for a core, so an ingress that has shown the right election with one broadcast may steer another to a sibling.
+func (w *worker) verifyForwarders(target *rack, finals []finalBroadcast) {
+	for _, sent := range finals {
+		expected := electForwarder(target.links, sent.destination.VNI)
+		isSteered := !w.run.IsSimulated && sent.forwarder != noForwarder &&
+			slices.ContainsFunc(finals, func(other finalBroadcast) bool {
+				return other.ingress == sent.ingress && other.forwarder == expected.owner.Name
+			})
+		if sent.forwarder != expected.owner.Name && !isSteered {
+			w.addConvergenceViolation(finding{at: sent.sentAt, vm: noVM, links: target.links}, "rack %d received %s from %s, expected its designated forwarder %s",
+				expected.rack, sent.format(), sent.forwarder, expected.owner.Name)
+			return
+		}
 	}
-	if actual != expected.owner.Name {
-		w.addConvergenceViolation(finding{at: sent.sentAt, vm: noVM, links: target.links}, "rack %d received %s from %s, expected its designated forwarder %s",
-			expected.rack, sent.format(), actual, expected.owner.Name)
-	}
-	return actual == expected.owner.Name
 }

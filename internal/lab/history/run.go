@@ -26,6 +26,8 @@ type Run struct {
 	// checkpoints follow it. Broadcasts sent from then on verify the election.
 	SettledAt fabric.Instant `json:"settled_at"`
 	Processes ProcessCounts  `json:"processes"`
+	// IsSimulated means that no process has waited for a real core.
+	IsSimulated bool `json:"is_simulated,omitempty"`
 	// Faults has one entry per injection, so a repeated fault has several and a skipped one none.
 	Faults []Fault `json:"faults"`
 	// Starvation lists the periods in which the simulator withheld CPU time from the processes.

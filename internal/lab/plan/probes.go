@@ -35,6 +35,9 @@ const (
 	// maxPeerScan bounds the search for a VM's peer in its tenant segment.
 	maxPeerScan = 256
 
+	// finalCopyBudget bounds the racks that the final flows of one tenant segment reach together, except that its first flow is always sent.
+	// They start at one instant, and mostly from one switch.
+	finalCopyBudget   = 1024
 	finalFlowCount    = 32
 	finalFlowTime     = 100 * time.Millisecond
 	finalFlowInterval = 50 * time.Millisecond
@@ -298,9 +301,16 @@ func (probes *neighborCache) addFinalFlows(changed map[topology.VMID]fabric.Rack
 		_, isChanged := changed[id]
 		return !isChanged
 	}
+	layout, copyCounts := plan.Topology, map[fabric.VNI]int{}
 	for _, rack := range drawSample(probes.random, probes.resolver.matchRacks(&scenario.Target{}, nil), finalFlowCount) {
 		link := topology.Link{Rack: rack, Switch: topology.NoNode}
-		if inside, outside, isFound := probes.findPair(link, isUnchanged, func(topology.VM, *topology.Rack) bool { return true }); isFound {
+		inside, outside, isFound := probes.findPair(link, isUnchanged, func(topology.VM, *topology.Rack) bool { return true })
+		if !isFound {
+			continue
+		}
+		vni := layout.VMs[inside].VNI
+		if copyCount := min(layout.GetSegment(vni).VMCount, len(layout.Racks)); copyCounts[vni] == 0 || copyCounts[vni]+copyCount <= finalCopyBudget {
+			copyCounts[vni] += copyCount
 			probes.addFlow(template, outside, inside)
 		}
 	}
