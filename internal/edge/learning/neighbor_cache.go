@@ -360,12 +360,7 @@ func (neighborCache *NeighborCache) runBindingTask(now fabric.Instant, t *bindin
 		return false
 	}
 	if !t.isNumbered {
-		latest, passedAt := neighborCache.Clock.ReadLatest(now, neighborCache.DefaultRoundTrip)
-		t.sequence = min(max(binding.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
-		t.nonce, t.dueAt, t.isNumbered = neighborCache.addresses.takeNonce(), passedAt, true
-		if t.round == 0 {
-			t.firstNonce = t.nonce
-		}
+		neighborCache.numberRound(now, t, &binding)
 		return false
 	}
 	for index := range count {
@@ -376,6 +371,16 @@ func (neighborCache *NeighborCache) runBindingTask(now fabric.Instant, t *bindin
 	}
 	t.round, t.probedAt, t.dueAt, t.isNumbered = t.round+1, now, now.Add(interval), false
 	return true
+}
+
+// numberRound gives the next round of t its nonce and its number, which the clock must pass before the probes.
+func (neighborCache *NeighborCache) numberRound(now fabric.Instant, t *bindingTask, binding *fabric.Binding) {
+	latest, passedAt := neighborCache.Clock.ReadLatest(now, neighborCache.DefaultRoundTrip)
+	t.sequence = min(max(binding.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
+	t.nonce, t.dueAt, t.isNumbered = neighborCache.addresses.takeNonce(), passedAt, true
+	if t.round == 0 {
+		t.firstNonce = t.nonce
+	}
 }
 
 // handOverClaim follows a MAC that has migrated before it could be probed. A tombstone in its name ends
