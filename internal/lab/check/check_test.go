@@ -61,6 +61,22 @@ func TestFiguresEndAtTheLastSwitch(t *testing.T) {
 	}
 }
 
+func TestStagesCountAReflectorThatRecovers(t *testing.T) {
+	s := newScript()
+	s.restart(1000, reflector1, nil)
+	s.moveVM(1210, managedVM, 2)
+	s.setAddress(1220, list(reflector1), managedVM, 2)
+	s.setAddress(1350, list(reflector2), managedVM, 2)
+	s.setAddress(1400, exclude(holders, reflectors...), managedVM, 2)
+	var stages []float64
+	for _, stage := range s.check(t).MoveStages {
+		stages = append(stages, stage.Max)
+	}
+	if len(stages) != 4 || stages[0]+stages[1] != 10 || stages[2] != 130 || stages[3] != 50 {
+		t.Errorf("the stages take %v ms, expected 10 until the first reflector, then 130 and 50", stages)
+	}
+}
+
 func TestRestartDeadlineHidesNoSample(t *testing.T) {
 	s := newScript()
 	s.restart(1000, reflector1, nil)

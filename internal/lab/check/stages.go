@@ -14,14 +14,19 @@ var moveStageNames = [...]string{"origin_switch", "first_reflector", "last_refle
 type moveStages [len(moveStageNames)][]float64
 
 // timeReflectorMoves records when the checked reflector first points to each location of the checked VM, if the move can reach it.
+// A reflector that recovers relays changes, so its log counts although it does not serve. This replaces c.entries.
 func (c *routerCheck) timeReflectorMoves() {
+	if len(c.vm.locationEpochs) == 1 {
+		return
+	}
+	c.entries = c.router.listLoggedEntries(c.vmIndex, c.vm)
 	for index := 1; index < len(c.vm.locationEpochs); index++ {
 		move := &c.vm.locationEpochs[index]
 		if move.rack == fabric.NoRack || c.vm.locationEpochs[index-1].rack == fabric.NoRack {
 			continue
 		}
 		at := c.findArrival(index, findEntry(c.entries, move.start))
-		if c.sampling.move.getNetwork(at).isReachable(c.router, &c.racks[move.rack]) {
+		if state := c.sampling.move.getNetwork(at); state.hasFlags(c.router, flagUnsynchronized) || state.isReachable(c.router, &c.racks[move.rack]) {
 			c.moveOutcomes[move.event].merge(outcome{firstReflectorAt: at, lastReflectorAt: at})
 		}
 	}
