@@ -37,9 +37,14 @@ func (b *bulk) addRequester(p *peer) {
 	}
 }
 
+// acceptsAnswers includes a suspended reflector. If this one stalls again and again, the other's recovery still waits for its answers.
+func (p *peer) acceptsAnswers() bool {
+	return !p.isClosed && (!p.isAbsent || p.neighbor != nil && !p.IsTestingTransport())
+}
+
 // classifyRequests reports whether the next answer of p is one that a move may wait for, or part of a synchronization.
 func (p *peer) classifyRequests(now fabric.Instant) (isShort, isLong bool) {
-	if p.isClosed || p.isAbsent {
+	if !p.acceptsAnswers() {
 		return false, false
 	}
 	count := p.replica.CountRequests(now)
@@ -84,7 +89,7 @@ func (b *bulk) sendBulk(now fabric.Instant) fabric.Instant {
 		}
 	}
 	for _, p := range b.requesters {
-		for p.neighbor != nil && !p.isAbsent && budget > reserve && p.replica.CountRequests(now) > 0 && p.GetBacklog() < window {
+		for p.neighbor != nil && p.acceptsAnswers() && budget > reserve && p.replica.CountRequests(now) > 0 && p.GetBacklog() < window {
 			budget -= p.replica.SendAnswers()
 		}
 	}

@@ -155,3 +155,26 @@ func TestReceiptOutlastsAnAnswerWithoutItsRange(t *testing.T) {
 		t.Errorf("%d changes were relayed, expected none", len(f.target.Addresses))
 	}
 }
+
+func TestOnlyTheChangesOfAnUnheardOriginAreRelayedAtOnce(t *testing.T) {
+	heardPeer := peeringtest.NewIdentity(200)
+	f := &relayFixture{fixture: newFixtureWithMesh([]config.Peer{meshPeer, stranger, heardPeer})}
+	f.origin, f.target = f.Connect(meshPeer, wire.RoleReflector), f.Connect(stranger, wire.RoleReflector)
+	heard := f.Connect(heardPeer, wire.RoleReflector)
+	sendAdjacency := func(p *peeringtest.Peer, identity config.Peer, others ...fabric.RouterID) {
+		f.send(p, &wire.Adjacency{Reflector: identity.RouterID, Sequence: 1, Reflectors: slices.Sorted(slices.Values(append(others, self.RouterID)))})
+	}
+	sendAdjacency(f.origin, meshPeer, heardPeer.RouterID)
+	sendAdjacency(f.target, stranger, heardPeer.RouterID)
+	sendAdjacency(heard, heardPeer, meshPeer.RouterID, stranger.RouterID)
+	var deferred []fabric.Address
+	for index := range 2 * f.reflector.parameters.MaxUnaskedRelayCount {
+		deferred = append(deferred, newAddress(1, index, 1, 1))
+	}
+	urgent := newAddress(2, 0, 1, 1)
+	heard.Send(newUpdate(deferred...))
+	f.origin.Send(newUpdate(urgent))
+	if f.RunFor(20 * time.Millisecond); !slices.Equal(f.target.Addresses, []fabric.Address{urgent}) {
+		t.Errorf("the relays are %v, expected only %v", f.target.Addresses, urgent)
+	}
+}

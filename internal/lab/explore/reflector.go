@@ -210,7 +210,7 @@ func (h *reflectorHost) flushPeer(peer nodeIndex) {
 	}
 	h.parameters.OfferQuietTime, h.parameters.MaxOfferDelay = offerDelay, offerDelay
 	p.SendChanges(h.now, session.pacing != pacingLazy, false)
-	if p.CountRequests(h.now) > 0 && !session.isSuspended {
+	if p.CountRequests(h.now) > 0 {
 		p.SendAnswers()
 	}
 }

@@ -5,7 +5,26 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/lab/faults"
+	"bilvane.example/evpn/internal/reflector"
 )
+
+// The changes that are in flight to a distant reflector must not fail the test of its transport.
+func TestMeshSessionOutlastsAPauseUnderLoad(t *testing.T) {
+	t.Parallel()
+	s := startScenarioScript(t, []byte(`{seed: 1, topology: {sites: 3, reflectors_per_site: 1, switches: 6, vms: 200, site_rtt: 100ms},
+		load: {duration: 10s, moves_per_second: 200}}`))
+	s.jitter.streamBufferSize = 1 << 20
+	s.startLoad()
+	s.pauseNodes(5*time.Second, s.layout.Reflectors[1])
+	s.runFor(time.Second)
+	id := s.layout.Reflectors[0].ID
+	for _, info := range s.members[id].table.(*reflector.Reflector).GetPeers(s.hosts[id].process.readClock()) {
+		if info.RouterID == s.layout.Reflectors[1].RouterID && info.UptimeSeconds >= 6 {
+			return
+		}
+	}
+	t.Error("no session with the paused reflector has lasted for 6 s")
+}
 
 func TestOnlyLongOutageCausesResynchronization(t *testing.T) {
 	t.Parallel()

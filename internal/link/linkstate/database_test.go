@@ -57,3 +57,28 @@ func TestEachReflectorHasItsCountOfNearestPeers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTwoReflectorsRelayBetweenAPairWithoutASession(t *testing.T) {
+	type ids = []fabric.RouterID
+	all := ids{1, 2, 3, 4, 5, 6}
+	// 1 and 4 have no session, and that of 5 with 1 lags.
+	lacking, lagging := map[fabric.RouterID]fabric.RouterID{1: 4, 4: 1}, map[fabric.RouterID]ids{5: {1}}
+	var relayers ids
+	for _, self := range all {
+		database := NewDatabase(self)
+		for _, id := range all {
+			heard := slices.DeleteFunc(slices.Clone(all), func(other fabric.RouterID) bool { return other == id || other == lacking[id] })
+			database.SetAdjacency(&wire.Adjacency{Reflector: id, Reflectors: heard, Lagging: lagging[id]})
+		}
+		database.Update()
+		if origins := database.ListRelayedOrigins(3, 2); len(origins) > 0 {
+			t.Errorf("%v relays %v to a reflector that hears every other", self, origins)
+		}
+		if self != 4 && slices.Equal(database.ListRelayedOrigins(4, 2), ids{1}) {
+			relayers = append(relayers, self)
+		}
+	}
+	if expected := (ids{2, 5, 6}); !slices.Equal(relayers, expected) {
+		t.Errorf("the relayers from 1 to 4 are %v, expected %v: those up to the second prompt one after 4", relayers, expected)
+	}
+}

@@ -149,7 +149,7 @@ func (p *Peering) applyTransition(now fabric.Instant, transition bfd.Transition)
 			p.lag.roundTrip = 0
 			p.clockPoller.Expedite()
 		}
-		p.hasBeenUp = true
+		p.hasBeenUp, p.suspension.testedAt, p.suspension.hasProbed = true, now, false
 	case bfd.Failed, bfd.Disabled:
 		p.suspension.startedAt, p.suspension.hasRequested = p.GetSuspendedAt(now), false
 		p.Lease.Interrupt()
@@ -227,7 +227,7 @@ func (p *Peering) GetBFDDeadline() fabric.Instant { return p.bfd.GetDeadline() }
 
 // PollClock sends a clock request if one is due.
 func (p *Peering) PollClock(now fabric.Instant) {
-	if p.clockPoller.ShouldRequest(now) {
+	if !p.IsTestingTransport() && p.clockPoller.ShouldRequest(now) {
 		p.Send(&wire.ClockRequest{SentAt: now})
 	}
 }

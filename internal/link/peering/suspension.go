@@ -17,7 +17,7 @@ type suspension struct {
 	// startedAt is zero while the session is not suspended.
 	startedAt    fabric.Instant
 	hasRequested bool
-	// testedAt is when the peer's kernel last acknowledged a KEEPALIVE. hasProbed means that the next has been sent.
+	// testedAt is when BFD last came up, or the end of the last test that TCP has passed. hasProbed means that the next has begun.
 	testedAt  fabric.Instant
 	hasProbed bool
 	// owesAnswer is independent of the rest, because the peer may have seen a failure that this end has not.
@@ -36,12 +36,16 @@ func (p *Peering) testTransport(now fabric.Instant, gracePeriod bfd.GracePeriod)
 	case !s.hasProbed && now >= dueAt.Add(-tuning.MaxRoundTrip):
 		s.hasProbed = true
 		p.SendKeepalive(now)
-	case s.hasProbed && gracePeriod.HasExpired(now, dueAt):
-		s.testedAt, s.hasProbed = now, false
-		return p.network.IsAcknowledged(p.Connection)
+	case s.hasProbed && p.network.IsAcknowledged(p.Connection):
+		s.testedAt, s.hasProbed = max(now, dueAt), false
+	case s.hasProbed:
+		return !gracePeriod.HasExpired(now, dueAt)
 	}
 	return true
 }
+
+// IsTestingTransport reports whether the session closes unless TCP acknowledges every byte soon. Further output would delay that.
+func (p *Peering) IsTestingTransport() bool { return p.suspension.hasProbed }
 
 // IsSilent reports whether the session is suspended and its resumption has not begun.
 func (p *Peering) IsSilent() bool {
@@ -74,7 +78,7 @@ func (p *Peering) ReceiveResumption(message wire.Message) bool {
 	case signal.Kind == wire.ResumeRequest:
 		s.owesAnswer = true
 	case s.hasRequested:
-		s.startedAt, s.hasRequested, s.hasProbed = 0, false, false
+		s.startedAt, s.hasRequested = 0, false
 	}
 	return true
 }

@@ -109,7 +109,7 @@ func (t *Tracker) SetAbsence(now fabric.Instant, s *Source, evidence Absence) {
 	if isSkipped && !s.isSkipped {
 		if t.skipCount++; s.isReflector && !t.HasRecovered() {
 			// The switches that reach s may have got its records since their last flush.
-			t.meshChangedAt = now
+			t.repeatSwitchFlushes(now)
 		}
 	}
 	t.isIdle = t.isIdle && isSkipped == s.isSkipped && evidence.IsSilent == s.isSilent
@@ -127,7 +127,7 @@ func (t *Tracker) SetExcluded(now fabric.Instant, s *Source, isExcluded bool) {
 	if isExcluded == s.isExcluded {
 		return
 	}
-	t.updateMesh(now, s.isReflector && s.isConnected())
+	t.updateMesh(now, s.isReflector && s.isOpen())
 	if s.isExcluded, t.isIdle = isExcluded, false; isExcluded {
 		t.SetAbsence(now, s, Absence{})
 	} else if s.isConnected() {

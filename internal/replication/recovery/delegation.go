@@ -22,7 +22,7 @@ func (t *Tracker) SetDelegates(delegates Delegates) { t.delegates = delegates }
 // isDelegated reports whether another reflector flushes the switch s for the forwarded round r. A round from before the last
 // change of the mesh may list a reflector as asked that has answered while s was out of its reach.
 func (t *Tracker) isDelegated(s *Source, r *round) bool {
-	if t.delegates == nil || t.HasRecovered() || !t.isMeshComplete || r.requestedAt <= t.meshChangedAt {
+	if t.delegates == nil || t.HasRecovered() || !r.mesh.isComplete || r.requestedAt <= r.mesh.changedAt {
 		return false
 	}
 	return slices.ContainsFunc(t.reflectors, func(other *Source) bool { return r.isAsked(other) && t.delegates.CanFlush(other.id, s.id) })

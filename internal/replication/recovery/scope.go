@@ -56,7 +56,7 @@ func (t *Tracker) abandonScope(r *round) bool {
 
 // advanceScope reports whether every source has answered, and has no unmerged offer in the scope of r.
 func (t *Tracker) advanceScope(r *round, awaitsReflector bool) bool {
-	flushAt := t.getSwitchFlushTime(r.requestedAt)
+	flushAt := r.mesh.getSwitchFlushTime(r.requestedAt)
 	if awaitsReflector || slices.ContainsFunc(t.switches, func(s *Source) bool { return !s.isSkipped && s.offeredAt < flushAt }) {
 		r.reconciledCount = 0
 		return false

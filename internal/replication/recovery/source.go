@@ -83,7 +83,9 @@ func (s *Source) IsFlushed() bool { return s.hasSession && s.flushedAt >= s.sess
 // HasEverBeenFlushed reports whether a marker of any session has returned since the table was last lost.
 func (s *Source) HasEverBeenFlushed() bool { return s.flushedAt != 0 }
 
-func (s *Source) isConnected() bool { return s.hasSession && !s.isSuspended && !s.isExcluded }
+func (s *Source) isOpen() bool { return s.hasSession && !s.isExcluded }
+
+func (s *Source) isConnected() bool { return s.isOpen() && !s.isSuspended }
 
 // IsSkipped reports whether s has been silent for the whole timeout, or is excluded.
 func (s *Source) IsSkipped() bool { return s.isSkipped }

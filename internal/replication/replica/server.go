@@ -263,13 +263,33 @@ func (s *Server) sendRequests(now fabric.Instant) {
 	s.pullCount = 0
 	for _, p := range s.peers {
 		if p.hasRequests() && (!p.isReflector || !s.hasRequests) {
-			if p.stream.stateWatermark(); p.isReflector {
-				p.relays.sendReceipts()
-			}
-			credit -= min(share, p.sendRequests(min(credit, share-p.outstandingCost)))
+			credit -= min(share, p.requestPulls(min(credit, share-p.outstandingCost)))
 		}
 		if p.isIntroduced && !p.isSuspended {
 			s.pullCount += len(p.pulls)
 		}
 	}
+	s.askSuspendedReflectors(share)
+}
+
+// askSuspendedReflectors requests what the working ones have not supplied, because a reflector that stalls again and again may
+// never resume its sessions. No other pull waits for its answers.
+func (s *Server) askSuspendedReflectors(share int) {
+	if s.hasRequests || slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return !p.isSuspended && p.outstandingCost > 0 }) {
+		share = 0
+	}
+	for _, p := range s.reflectors {
+		if p.isSuspended && p.isIntroduced && (len(p.urgentQueue) > 0 || len(p.queue) > 0 && share > p.outstandingCost) {
+			p.requestPulls(share - p.outstandingCost)
+			p.releasePulls(false)
+		}
+	}
+}
+
+// requestPulls is sendRequests, behind what the peer must know to answer.
+func (p *Peer) requestPulls(credit int) (cost int) {
+	if p.stream.stateWatermark(); p.isReflector {
+		p.relays.sendReceipts()
+	}
+	return p.sendRequests(credit)
 }
