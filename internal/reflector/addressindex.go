@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -26,7 +27,7 @@ type rackChange struct {
 	segmentCount
 }
 
-// getRack returns an index whose addressCount is current.
+// getRack returns an index whose addressCount and staticCount are current.
 func (t *addressIndex) getRack(rack fabric.RackID) *rackIndex {
 	index := t.byRack.Get(rack)
 	if index == nil {
@@ -37,13 +38,16 @@ func (t *addressIndex) getRack(rack fabric.RackID) *rackIndex {
 	return index
 }
 
-func (t *addressIndex) addToCount(rack fabric.RackID, vni fabric.VNI, delta int32) {
+func (t *addressIndex) addToCount(rack fabric.RackID, key fabric.Key, delta int32) {
 	if rack == fabric.NoRack {
 		return
 	}
 	index := t.getRack(rack)
 	index.addressCount, t.liveCount = index.addressCount+int(delta), t.liveCount+int(delta)
-	if t.buffered = append(t.buffered, rackChange{index.ordinal, segmentCount{vni, delta}}); len(t.buffered) == maxBufferedCount {
+	if key.MAC == packet.GetRackMAC(rack) {
+		index.staticCount += delta
+	}
+	if t.buffered = append(t.buffered, rackChange{index.ordinal, segmentCount{key.VNI, delta}}); len(t.buffered) == maxBufferedCount {
 		t.applyBuffered()
 	}
 }

@@ -60,8 +60,10 @@ func openStoredFixture(b *testing.B, directory string) *storedFixture {
 			f.reflector.HandleCommit(f.Now, <-f.results)
 		}
 	}
-	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 1)
-	f.send(f.first, &wire.Hello{Racks: racks})
+	// A Hello that lacks a configured rack would remove its link.
+	f.first = f.OpenSession(firstSwitch, wire.RoleSwitch)
+	f.send(f.first, &wire.Hello{Racks: racks}, peeringtest.NewIntroduction(), &wire.FeedMode{IsActive: true}, &wire.Signal{Kind: wire.Ready})
+	f.second = f.connectSwitch(secondSwitch, 1)
 	f.RunFor(2 * time.Second)
 	return f
 }

@@ -95,3 +95,36 @@ func TestStaticSegmentIsWithdrawnWithLastLinkOfItsRack(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchForStaticSegmentsIsBoundedAndEnds(t *testing.T) {
+	const firstRack, rackCount, segmentCount = 900, 100, 800
+	f := newFixture(t)
+	r, settings := f.reflector, f.reflector.config
+	settings.Mesh = nil
+	if err := r.Reconfigure(f.Now, settings); err != nil {
+		t.Fatal(err)
+	}
+	// Only every second rack has a static entry.
+	for rack := fabric.RackID(firstRack); rack < firstRack+rackCount; rack++ {
+		for _, vni := range listVNIs(segmentCount) {
+			record := newAddress(vni, int(rack), rack, 5)
+			if vni == segmentCount && rack%2 == 0 {
+				record.MAC = packet.GetRackMAC(rack)
+			}
+			r.server.MergeAddress(f.Now, &record)
+		}
+		r.attachments.applyAttachment(nil, newPlaceholder(rack, config.Client{Peer: firstSwitch}))
+		r.RemoveAttachment(f.Now, rack, firstSwitch.RouterID)
+	}
+	previousCount := r.addresses.liveCount
+	f.BeforeStep = func() {
+		if count, limit := previousCount-r.addresses.liveCount, orphanBudget*lookupsPerWithdrawal/segmentCount+1; count > limit {
+			t.Fatalf("one step has searched %d racks, expected at most %d", count, limit)
+		}
+		previousCount = r.addresses.liveCount
+	}
+	f.RunFor(orphanDelay)
+	if expected := rackCount*segmentCount - rackCount/2; r.addresses.liveCount != expected || r.orphans.unattached.checkAt <= f.Now {
+		t.Errorf("%d addresses are live, and the next search is in %v; expected %d and a pause", r.addresses.liveCount, r.orphans.unattached.checkAt.Sub(f.Now), expected)
+	}
+}

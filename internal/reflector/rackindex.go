@@ -17,6 +17,8 @@ type rackIndex struct {
 	sortedCount  int
 	addressCount int
 	ordinal      int32
+	// staticCount is the part of addressCount that stands for the rack's static_segments.
+	staticCount int32
 }
 
 type segmentCount struct {

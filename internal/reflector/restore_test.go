@@ -138,10 +138,10 @@ func TestAddressIndexAppliesBufferedChanges(t *testing.T) {
 	var index addressIndex
 	for _, vni := range listVNIs(segmentCount) {
 		for rack := range fabric.RackID(rackCount) {
-			index.addToCount(rack+1, vni, 1)
+			index.addToCount(rack+1, fabric.Key{VNI: vni}, 1)
 		}
 	}
-	index.addToCount(7, 1, -1)
+	index.addToCount(7, fabric.Key{VNI: 1}, -1)
 	if vnis := index.listRackSegments(7); !slices.Equal(vnis, listVNIs(segmentCount)[1:]) || index.getRack(7).addressCount != segmentCount-1 {
 		t.Errorf("rack 7 has %d addresses in %d tenant segments, expected %d", index.getRack(7).addressCount, len(vnis), segmentCount-1)
 	}

@@ -15,6 +15,9 @@ import (
 // unattachedDelay leaves a serving reflector the time to publish its placeholders.
 const unattachedDelay = 2 * orphanDelay
 
+// lookupsPerWithdrawal converts lookups into the unit of orphanBudget.
+const lookupsPerWithdrawal = 8
+
 const placeholderSequence fabric.Sequence = 1
 
 // unattachedState has the racks with addresses and without an attachment.
@@ -41,8 +44,10 @@ func (o *orphanState) expireUnattachedRacks(now fabric.Instant) {
 		if r.addresses.getRack(rack).addressCount == 0 || !isEveryReflectorServing {
 			continue
 		}
-		if o.isEveryLinkRemoved(rack) {
-			budget = o.withdrawStaticSegments(now, rack, budget)
+		if r.addresses.getRack(rack).staticCount > 0 && o.isEveryLinkRemoved(rack) {
+			if budget = o.withdrawStaticSegments(now, rack, budget); budget <= 0 {
+				state.checkAt = now
+			}
 		}
 		if len(r.attachments.byRack[rack]) > 0 || isConfigured[rack] {
 			continue
@@ -69,17 +74,22 @@ func (o *orphanState) isEveryLinkRemoved(rack fabric.RackID) bool {
 }
 
 // withdrawStaticSegments withdraws the entries of the static_segments of rack, which no switch ages after the removal of its
-// last link. A switch that gets a link to rack advertises its own again. It returns what remains of budget.
+// last link. A switch that gets a link to rack advertises its own again. It returns what remains of budget,
+// after the withdrawals and the lookups.
 func (o *orphanState) withdrawStaticSegments(now fabric.Instant, rack fabric.RackID, budget int) int {
 	r := o.reflector
-	for _, vni := range r.addresses.listRackSegments(rack) {
+	if budget <= 0 {
+		return budget
+	}
+	vnis := r.addresses.listRackSegments(rack)
+	for _, vni := range vnis {
 		if record, _ := r.server.GetAddress(fabric.Key{VNI: vni, MAC: packet.GetRackMAC(rack)}); record.Location() == rack && budget > 0 {
 			record.Withdraw(r.server.GetWithdrawalTime(now), true)
 			r.server.MergeAddress(now, &record)
 			budget--
 		}
 	}
-	return budget
+	return budget - len(vnis)/lookupsPerWithdrawal
 }
 
 // replaceLostAttachments writes a record for each configured link that has none, if its rack has addresses. The reflectors
