@@ -35,14 +35,14 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
-| Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | |
+| Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `empty-import-compared-with-recovering-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
 
 ## A deadline can be missed
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A slow recovery of an empty reflector or of a site, in 48 sites; the overload at the target, and after a heal at half of it; a host that begins its load late; a start that awaits a flapping reflector | | seen only [on over 50 machines](target-scale.md), and the simulator models no CPU time per record |
+| A slow recovery of an empty reflector or of a site, in 48 sites; the overload at the target, and after a heal at half of it; a host that begins its load late | | seen only [on over 50 machines](target-scale.md), and the simulator models no CPU time per record |
 | Absent or slow reflectors | `last-known-path-with-slow-reflectors` | |
 | Long round trips | `reconnection-at-long-round-trip`, `failover-at-long-round-trip` | |
 | A split rack, and relays | `split-rack-announces-on-one-link`, `siblings-restart-in-control-partition`, `rack-prefers-slow-switch-without-path`, `forwarding/path-through-two-relays-is-not-used` | a relay without racks: a design limit |

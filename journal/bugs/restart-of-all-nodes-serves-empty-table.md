@@ -28,6 +28,7 @@ That lasts for the switches that the recovery has skipped. Further gaps in the s
 
 Cost: such a recovery takes 375 ms longer, or as long as the largest rack's announcements: 0.9 s instead of 0.15 s in the script.
 Not repaired: if the racks restart too, nothing tells it from a first start. A rack without a link is not awaited, because no record names it.
+Empty reflectors that reach only each other for `recovery_timeout` also take it for a first start. They serve, and their markers need no routes when the switches return: `new-route-follows-the-first-answer`, in 1 of 150 timing streams.
 An old disk counts as intact, so its reflector can still serve just before the route of a later VM whose every copy is lost (`dense` seed 33001197).
 
 Tests: `test/bugs/recovery/restart_of_all_nodes_serves_empty_table.py`, `TestReflectorAsksForRoutesOnceEveryTableIsLost`, `discard-taken-for-isolated-withdrawal.yaml` in `journal/open`,
