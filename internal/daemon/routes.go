@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/sys/driver"
@@ -29,11 +31,20 @@ func (process *process) handleNetworkQueries(machine router) {
 		err = process.readCompleteTable(ctx, networkReader{machine}, 0, func() { networks = machine.GetNetworks().DescribeNetworks(filter) })
 		return networks, err
 	})
-	admin.Handle(process.admin, api.ListRoutes, func(ctx context.Context, filter api.RouteFilter) (routes []api.Route, err error) {
-		err = process.readCompleteTable(ctx, networkReader{machine}, 0, func() {
-			routes = machine.GetNetworks().DescribeRoutes(filter, func(route *api.Route) api.RouteFault { return findRouteFault(machine, route) })
-		})
-		return routes, err
+	admin.Handle(process.admin, api.ListRoutes, func(ctx context.Context, filter api.RouteFilter) ([]api.Route, error) {
+		var query *vrf.RouteQuery
+		for isComplete := false; !isComplete; {
+			err := process.readCompleteTable(ctx, networkReader{machine}, 0, func() {
+				if query == nil {
+					query = machine.GetNetworks().StartRouteQuery(filter)
+				}
+				isComplete = machine.GetNetworks().ContinueRouteQuery(query, func(route *api.Route) api.RouteFault { return findRouteFault(machine, route) })
+			})
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return nil, err
+			}
+		}
+		return query.ListRoutes(), nil
 	})
 }
 

@@ -156,32 +156,6 @@ func (table *Table) findUsedRoutes(id NetworkID, address netip.Addr, findFault F
 	}
 }
 
-// DescribeRoutes is the result of api.ListRoutes.
-func (table *Table) DescribeRoutes(filter api.RouteFilter, findFault FaultFinder) []api.Route {
-	routes := []api.Route{}
-	addRoutes := func(candidates []api.Route) (hasRoom bool) {
-		routes = append(routes, findFault.markRoutes(slices.DeleteFunc(candidates, func(route api.Route) bool {
-			return cmp.Or(filter.Type, route.Type) != route.Type || cmp.Or(filter.MAC, route.MAC) != route.MAC || cmp.Or(filter.Rack, route.Rack) != route.Rack
-		}))...)
-		return filter.Limit <= 0 || len(routes) < filter.Limit
-	}
-	for _, id := range table.selectNetworks(filter.NetworkFilter, filter.Type == api.RouteVM || filter.Type == api.RouteExternal || filter.Rack != fabric.NoRack) {
-		hasRoom := true
-		if address := filter.IP.Unmap(); address.IsValid() {
-			hasRoom = addRoutes(table.findUsedRoutes(id, address, findFault))
-		} else {
-			table.getRoutes(id).AllSorted()(func(prefix netip.Prefix, records []*Record) bool {
-				hasRoom = addRoutes(table.describePrefix(id, prefix, records))
-				return hasRoom
-			})
-		}
-		if !hasRoom {
-			break
-		}
-	}
-	return truncate(routes, filter.Limit)
-}
-
 // describePrefix omits the copies of an external route that further gateways have written.
 func (table *Table) describePrefix(id NetworkID, prefix netip.Prefix, records []*Record) (routes []api.Route) {
 	for _, record := range records {
@@ -204,18 +178,21 @@ func (table *Table) describePrefix(id NetworkID, prefix netip.Prefix, records []
 // countConflicts returns the number of VNIs that a conflict keeps from being routed. It visits only those of the networks
 // that have changed since the last call.
 func (table *Table) countConflicts() int {
+	isInConflict := func(vni fabric.VNI) bool {
+		return table.resolveSubnet(vni).Subnet == nil && table.FindL3Network(vni) == 0 && len(table.ListClaimants(vni)) > 0
+	}
+	maps.DeleteFunc(table.conflicts, func(vni fabric.VNI, _ bool) bool { return !isInConflict(vni) })
 	for id := range table.unreviewed {
-		if network := table.GetNetwork(id); network != nil {
+		if network := table.GetNetwork(id); network != nil && isInConflict(network.VNI) {
 			table.conflicts[network.VNI] = true
 		}
 		for _, subnet := range table.ListSubnets(id) {
-			table.conflicts[fabric.VNI(subnet.Index)] = true
+			if vni := fabric.VNI(subnet.Index); isInConflict(vni) {
+				table.conflicts[vni] = true
+			}
 		}
 	}
 	table.unreviewed = nil
-	maps.DeleteFunc(table.conflicts, func(vni fabric.VNI, _ bool) bool {
-		return table.FindSubnet(vni) != nil || table.FindL3Network(vni) != 0 || len(table.ListClaimants(vni)) == 0
-	})
 	return len(table.conflicts)
 }
 
@@ -225,4 +202,5 @@ func (table *Table) noteDefinition(id NetworkID) {
 		table.unreviewed = map[NetworkID]bool{}
 	}
 	table.routed, table.unreviewed[id] = nil, true
+	table.definitionVersion++
 }

@@ -31,7 +31,7 @@ func TestRoutesOfIPSkipFaultsAndFilterPrecedesLimit(t *testing.T) {
 		{api.RouteFilter{NetworkFilter: api.NetworkFilter{Limit: 1}, Rack: 1}, [4]api.RouteFault{}, []fabric.RackID{1}},
 	} {
 		var racks []fabric.RackID
-		for _, route := range table.DescribeRoutes(test.filter, func(route *api.Route) api.RouteFault { return test.faults[route.Rack] }) {
+		for _, route := range listRoutes(&table, test.filter, func(route *api.Route) api.RouteFault { return test.faults[route.Rack] }) {
 			racks = append(racks, route.Rack)
 		}
 		if !slices.Equal(racks, test.expected) {

@@ -80,17 +80,25 @@ func (table *Table) FindSubnet(vni fabric.VNI) *RoutedSubnet {
 	if isCached || table.subnetsByVNI[vni] == nil {
 		return routed
 	}
-	if claimants := table.ListClaimants(vni); len(claimants) == 1 {
-		key := GetSubnetKey(claimants[0], vni)
-		if subnet, isSubnet := table.GetValue(key).(*Subnet); isSubnet && table.findOverlap(key, subnet) == nil {
-			routed = &RoutedSubnet{Subnet: subnet, VNI: vni, Network: claimants[0]}
-		}
+	if found := table.resolveSubnet(vni); found.Subnet != nil {
+		routed = &found
 	}
 	if table.routed == nil {
 		table.routed = map[fabric.VNI]*RoutedSubnet{}
 	}
 	table.routed[vni] = routed
 	return routed
+}
+
+// resolveSubnet is FindSubnet without the cache, and with the zero value for nil.
+func (table *Table) resolveSubnet(vni fabric.VNI) RoutedSubnet {
+	if claimants := table.ListClaimants(vni); len(claimants) == 1 {
+		key := GetSubnetKey(claimants[0], vni)
+		if subnet, isSubnet := table.GetValue(key).(*Subnet); isSubnet && table.findOverlap(key, subnet) == nil {
+			return RoutedSubnet{Subnet: subnet, VNI: vni, Network: claimants[0]}
+		}
+	}
+	return RoutedSubnet{}
 }
 
 // getSubnetVersion returns the highest sequence number of the subnet records of vni and of their networks.

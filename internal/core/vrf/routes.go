@@ -77,6 +77,7 @@ func (table *Table) updateRoute(vni fabric.VNI, record *Record, isAdded bool) {
 	}
 	for _, claim := range table.listClaims(record) {
 		if !claim.IsWithdrawn() {
+			table.routeVersions[claim.Owner%routeVersionCount]++
 			table.networks[NetworkID(claim.Owner)].updateRoutes(record, isAdded)
 		}
 	}

@@ -17,8 +17,9 @@ const BucketCount = 256
 type Table struct {
 	buckets []map[Key]*Record
 	digests []uint64
-	// Version counts the changes.
-	Version uint64
+	// definitionVersion counts the changes of networks and subnets. routeVersions counts those of prefixes, by a hash of their network.
+	definitionVersion uint64
+	routeVersions     *[routeVersionCount]uint32
 
 	networks map[NetworkID]*networkEntry
 	// byName and byL3VNI hold the live networks. subnetsByVNI includes tombstones.
@@ -58,6 +59,13 @@ type Status struct {
 
 // GetStatus returns the summary.
 func (table *Table) GetStatus() Status { return Status{table.counts, table.countConflicts()} }
+
+const routeVersionCount = 1024
+
+// GetVersion returns a number that rises with each change that may affect the routes of the network id. The table must not be empty.
+func (table *Table) GetVersion(id NetworkID) uint64 {
+	return table.definitionVersion + uint64(table.routeVersions[id%routeVersionCount])
+}
 
 // multimap holds a few records per key, in ascending order.
 type multimap[Name comparable] map[Name][]*Record
@@ -154,7 +162,8 @@ func (table *Table) Merge(record *Record) (isApplied bool) {
 			buckets: make([]map[Key]*Record, BucketCount), digests: make([]uint64, BucketCount), networks: map[NetworkID]*networkEntry{},
 			byName: multimap[string]{}, byL3VNI: multimap[fabric.VNI]{}, subnetsByVNI: multimap[fabric.VNI]{},
 			routesByVNI: map[fabric.VNI]map[Key]*Record{}, pageDigests: map[fabric.RackID]*SlotDigests{}, conflicts: map[fabric.VNI]bool{},
-			prefixCounts: map[fabric.VNI]int{}, externalCounts: map[externalSource]int{}, writerCounts: map[fabric.RouterID]int{},
+			routeVersions: new([routeVersionCount]uint32),
+			prefixCounts:  map[fabric.VNI]int{}, externalCounts: map[externalSource]int{}, writerCounts: map[fabric.RouterID]int{},
 		}
 	}
 	table.replaceRecord(previous, record)
@@ -170,7 +179,7 @@ func (table *Table) replaceRecord(previous, record *Record) {
 	} else if table.buckets[bucket] == nil {
 		table.buckets[bucket] = map[Key]*Record{}
 	}
-	if table.Version++; record == nil {
+	if record == nil {
 		delete(table.buckets[bucket], previous.Key)
 		return
 	}

@@ -56,7 +56,7 @@ type flow struct {
 }
 
 func (r *Router) getVersion(cached *flow) uint64 {
-	return r.Networks.Version + cached.sourceTenant.GetDigest() + bits.RotateLeft64(cached.tenant.GetRootDigest(), 1)
+	return r.Networks.GetVersion(vrf.DecodeTag(cached.tag)) + cached.sourceTenant.GetDigest() + bits.RotateLeft64(cached.tenant.GetRootDigest(), 1)
 }
 
 // PrefetchFlows overlaps the cache misses of RouteCached for the first table.PrefetchBatchSize payloads.

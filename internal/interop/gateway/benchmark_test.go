@@ -79,3 +79,41 @@ func BenchmarkAudit(b *testing.B) {
 		reportWork(b, r, "gateway-loss")
 	}
 }
+
+// newRescanningFixture returns a gateway that has exported addressCount addresses of one rack, whose next hop has just failed.
+func newRescanningFixture(tb testing.TB, addressCount int) *testReflector {
+	f := newFixture(tb, 1)
+	r := f.reflectors[0]
+	r.exported = nil
+	for index := range addressCount {
+		f.claimAddress(fabric.Key{VNI: testVNI, MAC: testMAC + fabric.MAC(index)}, 1, fabric.IPv4(1+index))
+	}
+	for r.gateway.exporter.hasWork() {
+		r.gateway.Advance(r.now)
+	}
+	f.setLink(1, r.gateway.exporter.advertised[fabric.Key{VNI: testVNI, MAC: testMAC}].nextHop, fabric.LinkDown)
+	return r
+}
+
+func TestRescanVisitsEveryAddressInBoundedSteps(t *testing.T) {
+	r := newRescanningFixture(t, 20*workBudget)
+	e := &r.gateway.exporter
+	failed := e.advertised[fabric.Key{VNI: testVNI, MAC: testMAC}].nextHop
+	for e.hasWork() {
+		if r.gateway.Advance(r.now); e.addresses.getLength() > 2*workBudget {
+			t.Fatalf("a step has queued %d addresses, expected at most %d", e.addresses.getLength(), 2*workBudget)
+		}
+	}
+	for key, advertised := range e.advertised {
+		if advertised.nextHop == failed {
+			t.Fatalf("%v still has the failed next hop %v", key, failed)
+		}
+	}
+}
+
+// BenchmarkRescan has the largest tenant segment.
+func BenchmarkRescan(b *testing.B) {
+	for b.Loop() {
+		reportWork(b, newRescanningFixture(b, 1_500_000), "failure")
+	}
+}

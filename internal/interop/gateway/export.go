@@ -22,6 +22,8 @@ type exporter struct {
 	staleRacks workQueue[fabric.RackID]
 	// rescans holds the tenant segments in which the next hop of a rack, or the owner of an IPv4 address, has changed.
 	rescans workQueue[fabric.VNI]
+	// rescan is nil unless a pass is unfinished.
+	rescan *segmentRescan
 
 	// routeCount counts the routes of one exportChanges.
 	routeCount                       int
@@ -83,7 +85,7 @@ func newExporter() exporter {
 }
 
 func (e *exporter) hasWork() bool {
-	return e.staleRacks.getLength()+e.addresses.getLength()+e.rescans.getLength() > 0
+	return e.staleRacks.getLength()+e.addresses.getLength()+e.rescans.getLength() > 0 || e.rescan != nil
 }
 
 // exportChanges handles attachments first, so that a mass withdrawal waits for no address.
@@ -97,8 +99,8 @@ func (g *Gateway) exportChanges() {
 			}
 		case e.addresses.getLength() > 0:
 			g.exportAddress(e.addresses.takeFirst())
-		case e.rescans.getLength() > 0:
-			g.rescanSegment(e.rescans.takeFirst())
+		case e.rescans.getLength() > 0 || e.rescan != nil:
+			g.advanceRescans()
 		default:
 			return
 		}
@@ -299,33 +301,49 @@ func visitChanges(previous, current []fabric.RouterID, visit func(switchID fabri
 	}
 }
 
-// rescanSegment queues the addresses of vni whose next hop or subnet is out of date, or whose IPv4 address has a binding.
-func (g *Gateway) rescanSegment(vni fabric.VNI) {
-	const addressesPerRoute = 8
-	e, segment, nextHops := &g.exporter, g.table.GetTable(vni), map[fabric.RackID]fabric.RouterID{}
+// segmentRescan is a pass over one tenant segment. A change that it may have passed queues another.
+type segmentRescan struct {
+	vni    fabric.VNI
+	cursor table.Difference
+}
+
+// continueRescan queues the next addresses whose next hop or subnet is out of date, or whose IPv4 address has a binding.
+// It reports whether the pass is finished.
+func (g *Gateway) continueRescan(rescan *segmentRescan) (isFinished bool) {
+	const addressesPerRoute, addressesPerCall = 8, 1024
+	e, vni, nextHops := &g.exporter, rescan.vni, map[fabric.RackID]fabric.RouterID{}
+	segment := g.table.GetTable(vni)
 	if segment == nil {
 		// Its last record has been collected.
-		return
+		return true
 	}
-	e.routeCount += segment.CountLive() / addressesPerRoute
+	records, isFinished := rescan.cursor.AppendNext(segment, nil, addressesPerCall)
+	e.routeCount += len(records) / addressesPerRoute
 	subnet := g.prefixes.findSharedSubnet(vni)
-	g.prefixes.rescanDeclarations(vni)
-	segment.VisitLive(func(mac fabric.MAC, id fabric.RackID) {
-		if rack, key := e.racks[id], (fabric.Key{VNI: vni, MAC: mac}); rack != nil {
-			if nextHops[id] == 0 {
-				nextHops[id] = rack.selectNextHop(vni, subnet)
+	for index := range records {
+		record := &records[index]
+		if _, isBound := segment.Bindings.Get(record.IP.ToIP()); isBound && record.IP != 0 {
+			e.addresses.add(record.Key)
+		} else if rack := e.racks[record.Rack]; rack != nil && !record.IsWithdrawn() {
+			if nextHops[rack.id] == 0 {
+				nextHops[rack.id] = rack.selectNextHop(vni, subnet)
 			}
-			if advertised := e.advertised[key]; advertised.nextHop != nextHops[id] || advertised.subnet != subnet || advertised.isLastResort != rack.isLastResort(subnet) {
-				e.addresses.add(key)
+			if advertised := e.advertised[record.Key]; advertised.nextHop != nextHops[rack.id] || advertised.subnet != subnet || advertised.isLastResort != rack.isLastResort(subnet) {
+				e.addresses.add(record.Key)
 			}
 		}
-	})
-	if segment.Bindings != nil {
-		segment.VisitIPs(func(mac fabric.MAC, ip fabric.IPv4) {
-			if _, isBound := segment.Bindings.Get(ip.ToIP()); isBound {
-				e.addresses.add(fabric.Key{VNI: vni, MAC: mac})
-			}
-		})
+	}
+	return isFinished
+}
+
+func (g *Gateway) advanceRescans() {
+	e := &g.exporter
+	if e.rescan == nil {
+		e.rescan = &segmentRescan{vni: e.rescans.takeFirst()}
+		g.prefixes.rescanDeclarations(e.rescan.vni)
+	}
+	if g.continueRescan(e.rescan) {
+		e.rescan = nil
 	}
 }
 

@@ -81,7 +81,7 @@ func TestImportedPrefixSurvivesRestartOfGateway(t *testing.T) {
 		f.reflectors[0].connect(lowVTEP, false)
 		f.reflectors[0].receive(lowVTEP, advertisement)
 		f.requireRouterMACs(t, testMAC)
-		version := f.networks.Version
+		version := f.networks.GetVersion(1)
 		f.startReflector(0)
 		r := f.reflectors[0]
 		r.connect(lowVTEP, false)
@@ -90,8 +90,8 @@ func TestImportedPrefixSurvivesRestartOfGateway(t *testing.T) {
 		}
 		if r.receive(lowVTEP, bgp.AppendUnreach(nil, bgp.FamilyEVPN, nil)); !isRepeated {
 			f.requireRouterMACs(t)
-		} else if f.requireRouterMACs(t, testMAC); f.networks.Version != version {
-			t.Errorf("the table has the version %d, expected the unchanged %d", f.networks.Version, version)
+		} else if f.requireRouterMACs(t, testMAC); f.networks.GetVersion(1) != version {
+			t.Errorf("the table has the version %d, expected the unchanged %d", f.networks.GetVersion(1), version)
 		}
 	}
 }
