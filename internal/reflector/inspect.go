@@ -27,18 +27,19 @@ type Counters struct {
 	// RefusedRoutes counts routes that a switch advertised for a rack that is not its own, or is full.
 	RefusedRoutes uint64 `json:"refused_routes"`
 	// ExpiredLeases counts the messages with routes that were refused because their switch may have been cut off.
-	ExpiredLeases     uint64 `json:"expired_leases"`
-	MalformedMessages uint64 `json:"malformed_messages"`
-	IgnoredDatagrams  uint64 `json:"ignored_datagrams"`
-	QueueOverflows    uint64 `json:"queue_overflows"`
-	Resyncs           uint64 `json:"resyncs"`
-	BulkRecordsSent   uint64 `json:"bulk_records_sent"`
-	Lookups           uint64 `json:"lookups"`
-	Suspensions       uint64 `json:"suspensions"`
-	ClockSteps        uint64 `json:"clock_steps"`
-	Commits           uint64 `json:"commits"`
-	CommitFailures    uint64 `json:"commit_failures"`
-	StoreRewrites     uint64 `json:"store_rewrites"`
+	ExpiredLeases       uint64 `json:"expired_leases"`
+	MalformedMessages   uint64 `json:"malformed_messages"`
+	IgnoredDatagrams    uint64 `json:"ignored_datagrams"`
+	QueueOverflows      uint64 `json:"queue_overflows"`
+	Resyncs             uint64 `json:"resyncs"`
+	BulkRecordsSent     uint64 `json:"bulk_records_sent"`
+	BulkRecordsReceived uint64 `json:"bulk_records_received"`
+	Lookups             uint64 `json:"lookups"`
+	Suspensions         uint64 `json:"suspensions"`
+	ClockSteps          uint64 `json:"clock_steps"`
+	Commits             uint64 `json:"commits"`
+	CommitFailures      uint64 `json:"commit_failures"`
+	StoreRewrites       uint64 `json:"store_rewrites"`
 }
 
 // Status summarizes a reflector.
@@ -81,6 +82,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	replicated := r.server.Counters
 	status.Counters.Lookups = replicated.Lookups
 	status.Counters.QueueOverflows, status.Counters.Resyncs, status.Counters.BulkRecordsSent = replicated.Overflows, replicated.Reconciliations, replicated.BulkRecordsSent
+	status.Counters.BulkRecordsReceived = replicated.BulkRecordsReceived
 	for _, vni := range r.server.ListVNIs() {
 		status.TombstoneCount += r.server.GetTable(vni).CountTombstones()
 	}

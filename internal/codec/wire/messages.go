@@ -55,6 +55,8 @@ type Subscription struct {
 	Digests []uint64
 	// BindingDigests is the same for bindings, up to MaxBindingDigestCount.
 	BindingDigests []uint64
+	// MayRefine permits RangeDigests in the answer.
+	MayRefine bool
 }
 
 // MaxDigestCount keeps a Subscription within one extended message.

@@ -60,6 +60,14 @@ type SegmentDigest struct {
 // Subscribe for those that differ from its own. A long list is encoded as several messages.
 type Offer struct{ Segments []SegmentDigest }
 
+// DelegatedOffer is a switch's Offer of partial tables. The sender has sent each of their records that this Incarnation of the
+// reflector Holder may lack.
+type DelegatedOffer struct {
+	Holder      fabric.RouterID
+	Incarnation Incarnation
+	Offer
+}
+
 // SegmentsComplete follows the differing buckets that answer a Subscribe.
 type SegmentsComplete Offer
 
@@ -117,6 +125,7 @@ func (*Follow) isMessage()           {}
 func (*Introduction) isMessage()     {}
 func (*Progress) isMessage()         {}
 func (*Offer) isMessage()            {}
+func (*DelegatedOffer) isMessage()   {}
 func (*SegmentsComplete) isMessage() {}
 func (*Marker) isMessage()           {}
 func (*MarkerAck) isMessage()        {}
@@ -133,9 +142,13 @@ func (output writer) putCursor(cursor Cursor) writer {
 	return output.putInteger(uint64(cursor.Incarnation), 8).putInteger(cursor.Index, 8).putInteger(cursor.OfferedCount, 8)
 }
 
-func (output writer) putDigests(kind subtype, offer *Offer) writer {
+// putDigests takes nil for delegated unless kind is subtypeDelegatedOffer.
+func (output writer) putDigests(kind subtype, delegated *DelegatedOffer, offer *Offer) writer {
 	for segments := range slices.Chunk(offer.Segments, maxPayloadLength/segmentDigestLength) {
-		output = output.begin(kind).putInteger(uint64(len(segments)), 2)
+		if output = output.begin(kind); delegated != nil {
+			output = output.putInteger(uint64(delegated.Holder), 4).putInteger(uint64(delegated.Incarnation), 8)
+		}
+		output = output.putInteger(uint64(len(segments)), 2)
 		for _, segment := range segments {
 			output = output.putInteger(uint64(segment.VNI), 3).putInteger(uint64(segment.RecordCount), 4).putInteger(segment.Digest, 8)
 		}
@@ -162,9 +175,15 @@ func appendReplication(output writer, message Message) writer {
 		output = output.begin(subtypeGaps)
 		output.buffer = append(output.buffer, message.Gaps...)
 	case *Offer:
-		return output.putDigests(subtypeOffer, message)
+		return output.putDigests(subtypeOffer, nil, message)
+	case *DelegatedOffer:
+		return output.putDigests(subtypeDelegatedOffer, message, &message.Offer)
 	case *SegmentsComplete:
-		return output.putDigests(subtypeSegmentsComplete, (*Offer)(message))
+		return output.putDigests(subtypeSegmentsComplete, nil, (*Offer)(message))
+	case *RangeDigests:
+		return output.putDigestRanges(subtypeRangeDigests, message.Ranges)
+	case *RangeRequest:
+		return output.putDigestRanges(subtypeRangeRequest, message.Ranges)
 	case *Introduction:
 		output = output.begin(subtypeIntroduction).putInteger(uint64(message.Incarnation), 8).putInteger(uint64(message.Uptime), 8).
 			putTimestamp(message.Watermark).putTimestamp(message.SwitchVerifiedAt).putCursor(message.Cursor)
@@ -215,7 +234,7 @@ type replicationStorage struct {
 	follow            Follow
 	introduction      Introduction
 	progress          Progress
-	offer             Offer
+	offer             DelegatedOffer
 	gaps              Gaps
 	unverifiedRecords UnverifiedRecords
 	denial            Denial
@@ -224,6 +243,7 @@ type replicationStorage struct {
 	readiness         Readiness
 	numbering         Numbering
 	receipts          Receipts
+	ranges            rangeStorage
 }
 
 // readReplication returns nil unless kind is a message of this file.
@@ -246,9 +266,9 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 	case subtypeGaps:
 		return input.readGaps(&storage.gaps)
 	case subtypeOffer:
-		return input.readDigests(&storage.offer)
+		return input.readDigests(&storage.offer.Offer)
 	case subtypeSegmentsComplete:
-		return (*SegmentsComplete)(input.readDigests(&storage.offer))
+		return (*SegmentsComplete)(input.readDigests(&storage.offer.Offer))
 	case subtypeIntroduction:
 		storage.introduction = Introduction{
 			Incarnation: Incarnation(input.readInteger(8)), Uptime: time.Duration(input.readInteger(8)), Watermark: input.readTimestamp(),
@@ -288,5 +308,5 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 	case subtypeReceipts:
 		return input.readReceipts(&storage.receipts)
 	}
-	return nil
+	return storage.readComparison(input, kind)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // constraintLength is the size of the RT constraint route for the route target ASN:VNI.
-// Its parallel entry is digest count(2) digests(8 each), once for addresses and once for bindings.
+// Its parallel entry is may refine(1), then digest count(2) digests(8 each), once for addresses and once for bindings.
 const constraintLength = 1 + bgp.FullConstraintLength/8
 
 func (encoder *Encoder) appendConstraint(buffer []byte, vni fabric.VNI) []byte {
@@ -22,7 +22,7 @@ func (encoder *Encoder) appendSubscriptions(buffer []byte, subscriptions []Subsc
 		start, count, entriesLength := len(buffer), 0, 0
 		buffer = bgp.BeginReach(buffer, bgp.FamilyConstraint, encoder.nextHop[:])
 		for _, subscription := range subscriptions {
-			entryLength := 4 + 8*(len(subscription.Digests)+len(subscription.BindingDigests))
+			entryLength := 5 + 8*(len(subscription.Digests)+len(subscription.BindingDigests))
 			if count > 0 && (count+1)*constraintLength+entriesLength+entryLength > maxPayloadLength {
 				break
 			}
@@ -31,6 +31,7 @@ func (encoder *Encoder) appendSubscriptions(buffer []byte, subscriptions []Subsc
 		}
 		buffer = beginParallel(buffer, start, encoder.constraintAttributes, kindSubscriptions, entriesLength)
 		for _, subscription := range subscriptions[:count] {
+			buffer = writer{buffer: buffer}.putBool(subscription.MayRefine).buffer
 			buffer = appendDigests(appendDigests(buffer, subscription.Digests), subscription.BindingDigests)
 		}
 		bgp.EndUpdate(buffer[start:])
@@ -81,8 +82,11 @@ func (decoder *Decoder) decodeSubscriptions(nlri, entries []byte) (Message, erro
 		if err != nil {
 			return nil, err
 		}
-		subscription := Subscription{VNI: vni}
-		if subscription.Digests, entries, err = decoder.splitDigests(vni, entries, MaxDigestCount); err != nil {
+		if len(entries) == 0 || entries[0] > 1 {
+			return nil, newSkipError("subscription to VNI %d has no parallel entry that begins with 0 or 1", vni)
+		}
+		subscription := Subscription{VNI: vni, MayRefine: entries[0] == 1}
+		if subscription.Digests, entries, err = decoder.splitDigests(vni, entries[1:], MaxDigestCount); err != nil {
 			return nil, err
 		}
 		if subscription.BindingDigests, entries, err = decoder.splitDigests(vni, entries, MaxBindingDigestCount); err != nil {

@@ -35,6 +35,9 @@ type Parameters struct {
 	RecoveryOfferDelay time.Duration
 	// A tenant segment that lacks more than ExclusivePullCount records is requested from one peer at a time.
 	ExclusivePullCount int
+	// A reflector lets another answer with finer digests first if the table's records, times the pulls from that one, exceed RefinementThreshold.
+	// A switch delegates the offer of a partial table if its records, times the partial tables, exceed that.
+	RefinementThreshold int
 	// JoinWindow bounds the requests that a starting switch has outstanding with each reflector.
 	JoinWindow int
 	// FillRate bounds the records per second at which a reflector fills the partial tables of one switch.
@@ -83,7 +86,8 @@ func GetDefaults() *Parameters {
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 1 << 13,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second, CreationPeerCount: 200,
 		RecoveryOfferDelay: 2 * time.Second, OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 2 * time.Minute,
-		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, OutputBudget: 1 << 18, JoinWindow: 128, FillRate: 200_000, CollectionBudget: 1 << 16,
+		ExclusivePullCount: 16, RefinementThreshold: 2048,
+		PullWindow: 1 << 17, ReadinessBudget: 4, OutputBudget: 1 << 18, JoinWindow: 128, FillRate: 200_000, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
 		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,

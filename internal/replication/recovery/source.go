@@ -46,6 +46,8 @@ type Source struct {
 	// coveredAt is flushedAt for a switch, or the start of a later round for which it needed no marker. For a
 	// reflector it is the start of the latest own round that it has answered: a direct marker omits its sources.
 	coveredAt fabric.Instant
+	// flushDueAt is the last instant of FlushSource.
+	flushDueAt fabric.Instant
 	// isMarkerRequested follows RequestMarker, until the session ends.
 	isMarkerRequested bool
 	// markers holds those of this session that have not taken effect.
@@ -79,6 +81,12 @@ func (s *Source) GetID() fabric.RouterID { return s.id }
 
 // IsFlushed reports whether a marker of the open session has taken effect.
 func (s *Source) IsFlushed() bool { return s.hasSession && s.flushedAt >= s.sessionAt }
+
+// IsFlushedSince reports whether a marker that was sent at since or later has taken effect.
+func (s *Source) IsFlushedSince(since fabric.Instant) bool { return s.flushedAt >= since }
+
+// FlushSource makes IsFlushedSince(now) become true for the reflector s, if it stays connected.
+func (t *Tracker) FlushSource(now fabric.Instant, s *Source) { s.flushDueAt, t.isIdle = now, false }
 
 // HasEverBeenFlushed reports whether a marker of any session has returned since the table was last lost.
 func (s *Source) HasEverBeenFlushed() bool { return s.flushedAt != 0 }

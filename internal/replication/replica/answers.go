@@ -43,7 +43,23 @@ type transfer struct {
 	peerBindingDigests []uint64
 	hasCompared        bool
 	bindings           table.BindingDifference
+	kind               transferKind
+	// hasRefined means that the peer was sent wire.RangeDigests, so the answer ends with a lastRangeTransfer.
+	hasRefined bool
+	// ranges replaces difference in a rangeTransfer or lastRangeTransfer.
+	ranges []table.Difference
 }
+
+type transferKind uint8
+
+const (
+	plainTransfer transferKind = iota
+	// refinedTransfer answers a subscription with MayRefine.
+	refinedTransfer
+	// rangeTransfer answers a part of a wire.RangeRequest, and lastRangeTransfer the part that ends a tenant segment.
+	rangeTransfer
+	lastRangeTransfer
+)
 
 // answerSource is a table from which requests are answered.
 type answerSource struct {
@@ -66,10 +82,16 @@ func (l *link) addTransfers(subscriptions []wire.Subscription) error {
 		} else if isJoin {
 			queue = &l.transfers[longJoinPriority]
 		}
-		*queue = append(*queue, transfer{
-			vni: subscription.VNI, difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests),
-		})
+		added := transfer{vni: subscription.VNI, difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests)}
+		if subscription.MayRefine && l.isMesh() {
+			added.kind = refinedTransfer
+		}
+		*queue = append(*queue, added)
 	}
+	return l.checkTransferCount()
+}
+
+func (l *link) checkTransferCount() error {
 	if l.countTransfers() > maxOutstandingCount {
 		return ErrOutstanding
 	}
@@ -97,13 +119,15 @@ type chunk struct {
 	unverifiedRecords []wire.UnverifiedRecords
 	bindings          []fabric.Binding
 	complete          wire.SegmentsComplete
+	refinement        refinement
 	// cost is the work besides addresses, in records.
 	cost int
 }
 
 // sendChunk answers from the front of queue, and returns the number of addresses sent and the whole cost.
 func (l *link) sendChunk(queue *[]transfer, c *chunk, getSource func(fabric.VNI) answerSource) (addressCount, cost int) {
-	*c = chunk{addresses: c.addresses[:0], bindings: c.bindings[:0], complete: wire.SegmentsComplete{Segments: c.complete.Segments[:0]}}
+	*c = chunk{addresses: c.addresses[:0], bindings: c.bindings[:0], complete: wire.SegmentsComplete{Segments: c.complete.Segments[:0]}, refinement: c.refinement}
+	c.refinement.reset()
 	for ; len(*queue) > 0 && len(c.addresses) < chunkSize && c.cost < chunkSize; c.cost += segmentCost {
 		if next := &(*queue)[0]; c.appendAnswer(next, getSource(next.vni)) {
 			*next, *queue = transfer{}, (*queue)[1:]
@@ -119,6 +143,9 @@ func (l *link) sendChunk(queue *[]transfer, c *chunk, getSource func(fabric.VNI)
 	for index := range c.unverifiedRecords {
 		l.transport.Send(&c.unverifiedRecords[index])
 	}
+	if len(c.refinement.ranges) > 0 {
+		l.transport.Send(&wire.RangeDigests{Ranges: c.refinement.ranges})
+	}
 	if len(c.complete.Segments) > 0 {
 		l.transport.Send(&c.complete)
 	}
@@ -128,7 +155,7 @@ func (l *link) sendChunk(queue *[]transfer, c *chunk, getSource func(fabric.VNI)
 func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
 	s := source.segment
 	if s == nil {
-		c.complete.Segments = append(c.complete.Segments, wire.SegmentDigest{VNI: t.vni})
+		c.appendEnd(t, wire.SegmentDigest{VNI: t.vni})
 		return true
 	}
 	firstAddress, firstBinding := len(c.addresses), len(c.bindings)
@@ -138,7 +165,15 @@ func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
 		c.cost += visitedCount / 4
 	}
 	t.isStarted = true
-	if c.addresses, isDone = t.difference.AppendNext(&s.Segment, c.addresses, chunkSize); isDone {
+	switch t.kind {
+	case plainTransfer:
+		c.addresses, isDone = t.difference.AppendNext(&s.Segment, c.addresses, chunkSize)
+	case refinedTransfer:
+		isDone = c.appendRefined(t, &s.Segment)
+	case rangeTransfer, lastRangeTransfer:
+		isDone = c.appendRanges(t, &s.Segment)
+	}
+	if isDone && t.kind < rangeTransfer {
 		if !t.hasCompared {
 			t.bindings, t.hasCompared = table.NewBindingDifference(s.Bindings, t.peerBindingDigests), true
 		}
@@ -154,11 +189,20 @@ func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
 		}
 	}
 	if isDone && source.isPartial {
-		c.complete.Segments = append(c.complete.Segments, wire.SegmentDigest{VNI: t.vni})
+		c.appendEnd(t, wire.SegmentDigest{VNI: t.vni})
 	} else if isDone {
-		c.complete.Segments = append(c.complete.Segments, s.summarize())
+		c.appendEnd(t, s.summarize())
 	}
 	return isDone
+}
+
+// appendEnd ends the answer with summary, unless more ranges are to be requested or sent.
+func (c *chunk) appendEnd(t *transfer, summary wire.SegmentDigest) {
+	if t.hasRefined {
+		c.refinement.addEnd(t.vni)
+	} else if t.kind != rangeTransfer {
+		c.complete.Segments = append(c.complete.Segments, summary)
+	}
 }
 
 // splitRecords moves the old ones of records, from the index first on, into a new list.

@@ -72,6 +72,9 @@ type linkSession struct {
 	// transport is nil without a session.
 	transport                 Transport
 	isIntroduced, isSuspended bool
+	// keepsLargePulls means that the peer is a suspended reflector that has not been silent. Its answers continue, so another
+	// peer would send the same records again.
+	keepsLargePulls bool
 	// watermark and history are what the peer's stream has last stated.
 	watermark fabric.Timestamp
 	history
@@ -95,6 +98,9 @@ type linkOwner interface {
 	qualifyRequest(vni fabric.VNI, kind requestKind) requestScope
 }
 
+// isMesh reports whether both ends are reflectors.
+func (l *link) isMesh() bool { return !l.isFeed && !l.isCopySource }
+
 // introduce reports whether the peer has lost its table since the last session.
 func (l *link) introduce(introduction *wire.Introduction) (hasRestarted bool) {
 	hasRestarted = introduction.Incarnation != l.incarnation
@@ -113,7 +119,7 @@ func (l *link) closeSession() {
 }
 
 func (l *link) setSuspended(isSuspended bool) {
-	if l.isSuspended = isSuspended; isSuspended {
+	if l.isSuspended, l.keepsLargePulls = isSuspended, isSuspended && l.isMesh(); isSuspended {
 		l.releasePulls(false)
 	}
 }

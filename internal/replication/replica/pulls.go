@@ -17,8 +17,9 @@ type pull struct {
 	next, sent requestKind
 	// generation is the link's at the oldest cause of this pull, and offerGeneration at the oldest that needs the next request.
 	generation, offerGeneration uint64
-	// sentDigest is that of the offer which the outstanding request follows, or zero.
-	sentDigest uint64
+	// sentOffer is the one that the outstanding request follows, or zero. With isOfferOnly the request has no other cause.
+	sentOffer   wire.SegmentDigest
+	isOfferOnly bool
 	// cost estimates the outstanding request and its answer, in records.
 	cost int
 	// isLoad means that the answer will be most of the table.
@@ -163,7 +164,7 @@ func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
 	if p.next == noRequest && !l.admitOffer(s, p.offer) {
 		return 0
 	}
-	subscription := wire.Subscription{VNI: vni}
+	subscription := wire.Subscription{VNI: vni, MayRefine: l.mayRefine(s, p.offer)}
 	if start := len(batch.digests); p.next != joinRequest {
 		batch.digests = s.AppendDigests(batch.digests, p.getDigestLimit())
 		if len(batch.digests) == start && l.isFeed {
@@ -174,7 +175,10 @@ func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
 	}
 	cost = min(minPullCost, 2*segmentCost+max(s.CountRecords(), int(p.offer.RecordCount))) + len(subscription.Digests) + max(0, int(p.offer.RecordCount)-s.CountRecords())
 	scope := l.owner.qualifyRequest(vni, p.next)
-	l.pulls[vni] = pull{sent: max(p.next, repairRequest), scope: scope, generation: p.generation, sentDigest: p.offer.Digest, cost: cost, isLoad: int(p.offer.RecordCount) > 2*s.CountRecords()}
+	l.pulls[vni] = pull{
+		sent: max(p.next, repairRequest), scope: scope, generation: p.generation, sentOffer: p.offer, isOfferOnly: p.next == noRequest,
+		cost: cost, isLoad: int(p.offer.RecordCount) > 2*s.CountRecords(),
+	}
 	batch.subscriptions = append(batch.subscriptions, subscription)
 	return cost
 }
@@ -232,18 +236,29 @@ func (l *link) completePull(vni fabric.VNI) requestKind {
 func (l *link) releasePulls(areRequestsLost bool) {
 	var requested []fabric.VNI
 	for vni, p := range l.pulls {
-		if p.sent != noRequest {
+		if p.sent != noRequest && (areRequestsLost || !l.keepsLargePulls || p.cost <= l.parameters.PullWindow/maxPullerCount) {
 			requested = append(requested, vni)
 		}
 	}
 	slices.Sort(requested)
 	for _, vni := range requested {
 		l.releaseSegment(l.owner.findSegment(vni))
-		if p := l.pulls[vni]; areRequestsLost {
-			p.next, p.sent = max(p.next, p.sent), noRequest
-			l.setPull(vni, p)
+		if areRequestsLost {
+			l.restorePull(vni)
 		}
 	}
+}
+
+// restorePull follows the loss of the outstanding request. In the mesh its offer waits again, because another reflector may supply the rest.
+func (l *link) restorePull(vni fabric.VNI) {
+	p := l.pulls[vni]
+	if !l.isMesh() || !p.isOfferOnly {
+		p.next = max(p.next, p.sent)
+	} else if !p.hasOffer {
+		p.offer, p.hasOffer = p.sentOffer, true
+	}
+	p.sent = noRequest
+	l.setPull(vni, p)
 }
 
 // repeatPull follows a record that could not be merged. An answer that it was part of does not count.

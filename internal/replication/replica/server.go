@@ -53,8 +53,8 @@ type ServerConfig struct {
 // ServerCounters counts events since the start of the process.
 type ServerCounters struct {
 	// Overflows counts the cursors that the log has passed, and Reconciliations the sessions without a valid one.
-	Overflows, Reconciliations uint64
-	BulkRecordsSent            uint64
+	Overflows, Reconciliations           uint64
+	BulkRecordsSent, BulkRecordsReceived uint64
 	// Lookups counts the keys that switches have looked up.
 	Lookups uint64
 }
@@ -90,6 +90,8 @@ type Server struct {
 	outputCost int
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
+	// hasDelegations means that some Peer.delegations may not be empty.
+	hasDelegations bool
 	// pullCount is the number of pulls from working sessions, as of the last requests.
 	pullCount int
 	// isReadinessDue means that some switch may have an outdated Readiness.
@@ -218,6 +220,7 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	hasWork = s.unverifiedRecords.reviewUnverifiedRecords(now)
 	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue
 	s.updateReadiness()
+	hasWork = s.reviewDelegations() || hasWork
 	hasWork = s.advanceScope(now) || s.isReadinessDue || hasWork
 	s.retention.advanceWatermark(now)
 	return s.retention.collectTombstones(now) || hasWork

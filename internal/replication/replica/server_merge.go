@@ -97,6 +97,9 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 	if p.isReflector && !message.IsBulk && first.incarnation == 0 {
 		records = s.applied.DeleteRepeats(records)
 	}
+	if message.IsBulk {
+		s.Counters.BulkRecordsReceived += uint64(len(records))
+	}
 	var segment *serverSegment
 	var answered pull
 	unknownWatermark := p.getUnknownWatermark(now, !isRoute)

@@ -95,5 +95,5 @@ func (p *Peer) offerScope(scope []fabric.VNI) {
 // IsSegmentReconciled implements recovery.Channel.
 func (p *Peer) IsSegmentReconciled(vni fabric.VNI) bool {
 	_, isPulling := p.pulls[vni]
-	return !isPulling
+	return !isPulling && !p.isDelegated(vni)
 }

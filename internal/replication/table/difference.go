@@ -15,41 +15,14 @@ func (s *Segment) AppendDigests(digests []uint64, maxCount int) []uint64 {
 	if s.count == 0 {
 		return digests
 	}
-	width := uint64(hashLimit / min(len(s.buckets), maxCount))
-	for start := uint64(0); start < hashLimit; start += width {
-		digests = append(digests, s.computeRangeDigest(start, start+width))
-	}
-	return digests
-}
-
-// computeRangeDigest sums the hashes in [start, end), an aligned range whose width is a power of two.
-func (s *Segment) computeRangeDigest(start, end uint64) (digest uint64) {
-	if end-start >= hashLimit>>s.bits {
-		for _, b := range s.buckets[s.getBucketIndex(start) : s.getBucketIndex(end-1)+1] {
-			digest += b.digest
-		}
-		return digest
-	}
-	entries := s.getEntries(start, end)
-	for index := range entries {
-		digest += s.computeDigest(&entries[index])
-	}
-	return digest
-}
-
-// getEntries returns the entries with a hash in [start, end), a range within one bucket.
-func (s *Segment) getEntries(start, end uint64) []entry {
-	b, first, _ := s.search(start)
-	last := len(b.entries)
-	for last > first && b.entries[last-1].getHash() >= end {
-		last--
-	}
-	return b.entries[first:last]
+	return s.AppendPartDigests(digests, Range{}, min(len(s.buckets), maxCount))
 }
 
 // Difference iterates over the records in the ranges whose digest differs from a peer's. The table
 // may change between calls. The zero value iterates over every record.
 type Difference struct {
+	// peerDigests has one entry per equal part of scope.
+	scope       Range
 	peerDigests []uint64
 	position    uint64
 	// differsUntil is the end of the differing range that position is in.
@@ -57,8 +30,11 @@ type Difference struct {
 }
 
 // NewDifference copies peerDigests, the result of the peer's AppendDigests.
-func NewDifference(peerDigests []uint64) Difference {
-	return Difference{peerDigests: slices.Clone(peerDigests)}
+func NewDifference(peerDigests []uint64) Difference { return NewRangeDifference(Range{}, peerDigests) }
+
+// NewRangeDifference returns an iteration within scope. It copies peerDigests, the result of the peer's AppendPartDigests.
+func NewRangeDifference(scope Range, peerDigests []uint64) Difference {
+	return Difference{scope: scope, peerDigests: slices.Clone(peerDigests), position: scope.getStart()}
 }
 
 // NewDifferenceAfter returns an iteration over every record that follows mac in the order of a table.
@@ -68,23 +44,51 @@ func NewDifferenceAfter(mac fabric.MAC) Difference { return Difference{position:
 // bucket, or until the iteration is done.
 func (d *Difference) AppendNext(s *Segment, records []fabric.Address, limit int) (_ []fabric.Address, isDone bool) {
 	if len(d.peerDigests) == 0 {
-		d.differsUntil = hashLimit
+		d.differsUntil = d.scope.getEnd()
 	}
-	shift := getRangeShift(len(d.peerDigests))
-	for d.position < hashLimit && len(records) < limit {
+	for d.position < d.scope.getEnd() && len(records) < limit {
 		if d.position >= d.differsUntil {
-			end := d.position + 1<<shift
-			if s.computeRangeDigest(d.position, end) == d.peerDigests[d.position>>shift] {
-				d.position = end
-				continue
+			part, _, isFound := d.findDifferingPart(s)
+			if !isFound {
+				break
 			}
-			d.differsUntil = end
+			d.differsUntil = part.getEnd()
 		}
 		end := min(d.differsUntil, s.getBucketEnd(d.position))
 		records = s.appendEntries(records, s.getEntries(d.position, end))
 		d.position = end
 	}
-	return records, d.position == hashLimit
+	return records, d.position == d.scope.getEnd()
+}
+
+// findDifferingPart advances position to the next part in which s has records and another digest than the peer.
+func (d *Difference) findDifferingPart(s *Segment) (part Range, peerDigest uint64, isFound bool) {
+	for shift := d.getPartShift(); d.position < d.scope.getEnd(); d.position = part.getEnd() {
+		index := int((d.position - d.scope.getStart()) >> shift)
+		part = d.scope.GetPart(index, len(d.peerDigests))
+		if digest := s.ComputeRangeDigest(part); digest != 0 && digest != d.peerDigests[index] {
+			return part, d.peerDigests[index], true
+		}
+	}
+	return Range{}, 0, false
+}
+
+// TakeRange omits the next differing range from the iteration, if the peer has a record in it and s has more than minCount.
+// count is the number that s has there, or zero if the range is left to AppendNext.
+func (d *Difference) TakeRange(s *Segment, minCount int) (taken Range, count int) {
+	if len(d.peerDigests) == 0 || d.position < d.differsUntil {
+		return Range{}, 0
+	}
+	part, peerDigest, isFound := d.findDifferingPart(s)
+	if !isFound {
+		return Range{}, 0
+	}
+	if count = s.CountInRange(part); peerDigest == 0 || count <= minCount {
+		d.differsUntil = part.getEnd()
+		return Range{}, 0
+	}
+	d.position = part.getEnd()
+	return part, count
 }
 
 // HasPassed reports whether the iteration is beyond the position of mac.
@@ -101,9 +105,9 @@ func (s *Segment) AppendRange(records []fabric.Address, first, last fabric.MAC) 
 	return records
 }
 
-// getRangeShift returns the log2 of the width of rangeCount equal hash ranges, or of one if there are none.
-func getRangeShift(rangeCount int) int {
-	return hashBits - bits.TrailingZeros(uint(max(rangeCount, 1)))
+// getPartShift returns the log2 of the width of the range that one of peerDigests describes.
+func (d *Difference) getPartShift() int {
+	return hashBits - int(d.scope.Depth) - bits.TrailingZeros(uint(max(len(d.peerDigests), 1)))
 }
 
 func (s *Segment) getBucketEnd(hash uint64) uint64 {

@@ -25,7 +25,7 @@ func (s *Segment) GetRootDigest() uint64 {
 
 // AppendRecent finds the ranges in which the peer lacks only the latest of changes, which yields the
 // newest first. It appends those records, and AppendNext then skips the ranges. Otherwise each change
-// that was in flight would cost a whole range. It also returns the number of changes visited.
+// that was in flight would cost a whole range. It also returns the number of changes visited. d is from NewDifference.
 func (d *Difference) AppendRecent(s *Segment, records []fabric.Address, changes iter.Seq[Change]) (_ []fabric.Address, visitedCount int) {
 	type rewind struct {
 		// excess is this table's digest without the changes of macs, minus the peer's.
@@ -33,8 +33,10 @@ func (d *Difference) AppendRecent(s *Segment, records []fabric.Address, changes 
 		macs   []fabric.MAC
 	}
 	var differing map[uint64]rewind
-	shift := getRangeShift(len(d.peerDigests))
-	getDigest := func(index uint64) uint64 { return s.computeRangeDigest(index<<shift, (index+1)<<shift) }
+	shift := d.getPartShift()
+	getDigest := func(index uint64) uint64 {
+		return s.ComputeRangeDigest(Range{}.GetPart(int(index), len(d.peerDigests)))
+	}
 	for index, digest := range d.peerDigests {
 		if excess := getDigest(uint64(index)) - digest; excess != 0 {
 			if differing == nil {

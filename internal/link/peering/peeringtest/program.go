@@ -72,11 +72,15 @@ func ListSampleMessages(address fabric.Address, attachment fabric.Attachment) []
 	tombstone.IP, tombstone.WithdrawnAt = 0, WallClock.Seconds()
 	bindings := []fabric.Binding{{BindingKey: fabric.BindingKey{VNI: address.VNI, IP: fabric.IP{0xfd}}, MAC: address.MAC, Rack: address.Rack, Sequence: 1}}
 	segments, cursor := []wire.SegmentDigest{{VNI: address.VNI, RecordCount: 100, Digest: 1}}, wire.Cursor{Incarnation: 1, Index: 2, OfferedCount: 1}
+	ranges := []wire.DigestRange{{VNI: address.VNI, Depth: 2, Index: 3, Digests: []uint64{1, 2}}, {VNI: address.VNI}, {VNI: address.VNI, IsEnd: true}}
 	return []wire.Message{
 		&wire.Addresses{Records: []fabric.Address{address}}, &wire.Attachments{Records: []fabric.Attachment{attachment}},
 		&wire.Bindings{Records: bindings}, &wire.Bindings{IsBulk: true, Records: bindings},
 		&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: address.VNI, Digests: []uint64{1, 2}, BindingDigests: []uint64{3}}}},
 		&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: address.VNI}}}, &wire.Offer{Segments: segments}, &wire.Follow{VNIs: vnis},
+		&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: address.VNI, Digests: []uint64{1}, MayRefine: true}}},
+		&wire.RangeDigests{Ranges: ranges}, &wire.RangeRequest{Ranges: ranges},
+		&wire.DelegatedOffer{Holder: NewIdentity(1).RouterID, Incarnation: 1, Offer: wire.Offer{Segments: segments}},
 		&wire.Barrier{ID: 1}, &wire.BarrierAck{ID: 1}, &wire.BarrierAck{ID: 1, IsRefused: true},
 		&wire.Marker{ID: 1}, &wire.Marker{ID: 2, Asked: ids, Scope: []fabric.VNI{100}}, &wire.MarkerAck{ID: 1, IsPartial: true, Wait: 1}, &wire.Revocation{},
 		&wire.Numbering{First: 1, Count: 2}, &wire.ReceiptRequest{}, &wire.Receipts{Ranges: []wire.Receipt{{Reflector: 1, Incarnation: 1, End: 2}}},

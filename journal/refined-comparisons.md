@@ -1,0 +1,57 @@
+# A recovery transfers what differs
+
+## Problem
+
+At the target an empty reflector sent 60 to 120 million records to peers that had them (`where-the-time-goes.md`). Three causes were measured on one machine:
+
+1. **A differing bucket was sent whole.** A Subscribe has at most 4,096 digests, so a bucket of the largest tenant segment has 366 records. Rewinding the log explains a difference only if the
+   requester is behind, by at most 1,024 logged changes. A smaller tenant segment costs about 70 records per change.
+2. **A suspension or a lost session gave a load to a second reflector, while the first continued.** After a lost session the repeated request also bypassed the rule of one source at a time.
+3. **Every switch's partial table was pulled whole,** because none of its digests can equal a reflector's. I had expected the first cause to dominate. In a timed simulation of 8 reflectors and
+   400,000 addresses, with the empty one at a fifth of the speed, it received 400,000 bulk records from the mesh and 1,260,000 from its 12 switches.
+
+## Finer digests
+
+The answer to a differing bucket of n records is the digests of about √n parts. The requester asks for the differing parts, with one digest per record or two. Neither end keeps state: the entry that ends a
+tenant segment travels there and back, and SegmentsComplete follows its return. That costs one round trip, so a requester permits it only if its table's records, times its pulls from that peer, exceed 2,048, and
+it has an eighth of the offered count. Switches do not take part.
+
+`BenchmarkComparison`: two reflectors with 1.5 million addresses, one without the latest changes, which no log has. One run each, on a busy host.
+
+| changes | records in each direction, before | after | kB in all, before | after | ms of both, before | after |
+|---|---|---|---|---|---|---|
+| 100 | 36,302 | 225 | 476 | 124 | 43 | 30 |
+| 750 | 249,270 | 1,819 | 2,875 | 485 | 257 | 71 |
+| 3,750 | 911,348 | 9,002 | 10,334 | 1,887 | 913 | 77 |
+| 100,000 | 1,499,998 | 223,674 | 16,965 | 18,119 | 535 | 552 |
+
+So it breaks even when 7% of the records differ, where every bucket does.
+
+**Set reconciliation was computed, and not built.** An invertible Bloom lookup table needs about 1.35 cells of 20 bytes per element, and a changed record is two elements: 200 kB in each direction for 3,750 changes, against 940.
+But each end must insert every record of the differing buckets into 3 or 4 cells, where the digests hash it once or twice, and the loop's time is what is scarce. It also needs an estimate of the difference, which saturates
+once all 4,096 buckets differ, and a fallback for a failed decoding. Keeping one up to date instead would add 3 or 4 cache misses to every merge.
+
+**Neither can tell which end is ahead,** so the one that is behind still sends 2.4 records per change. Omitting its offers needs a proof that the peer has flushed each reflector that this one has pulled from,
+in the same incarnation. That touches every rule of rounds and of collection, for the last 1% of the former cost.
+
+## An interrupted load
+
+A request for more than a sixteenth of `PullWindow` stays with a suspended reflector until that is silent or skipped. Smaller ones move at once, as before. After a lost session the offer waits again like any other,
+and the next request has the digests of what has arrived. `TestInterruptedLoadIsNotRepeated` received 151,517 records for 100,000 without the second rule.
+
+Canceling the first answer was rejected: the socket buffers of a slow receiver hold several hundred thousand records, which each handover would repeat.
+
+## Partial tables
+
+A switch knows which of its reflectors hold a whole import. It names one in a DelegatedOffer, with its incarnation, and sends the pending changes that this one lacks. The receiver flushes that reflector by a direct marker,
+sent after the offer has arrived, and the switch's own marker takes effect only then. If the holder is lost, silent or another incarnation, or a scoped round needs the table, it is pulled as before.
+
+| option | why not |
+|---|---|
+| Trust the list of flushed reflectors in the Marker | the holder may have got a record after that flush |
+| Compare the records of the switch's racks | the reflector must collect and hash them, which costs as much as merging the copy |
+| A digest per rack | under load nearly every large rack has a change in flight |
+
+In the timed simulation the reflector then served after 2.3 s, with no copy from a switch.
+
+**What remains:** a comparison confirms a holder only if no change is in flight. So a partial table that was last compared under load may have none, and is then pulled whole.
