@@ -33,6 +33,7 @@ func (host *Host) Reconfigure(now fabric.Instant, settings config.RackHost) erro
 	for index := range previousRacks {
 		if removed := &previousRacks[index]; host.racksByID[removed.id] == nil {
 			host.replaceLinks(now, removed, nil)
+			removed.window.waiting.discardMoves(&host.announcer.waitingMoves)
 		}
 	}
 	host.lag.linksDueAt, host.announcer.nextBulkRack, host.underlayMTU = 0, 0, settings.UnderlayMTU

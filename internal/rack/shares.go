@@ -108,5 +108,10 @@ func (announcer *announcer) getShares(rack *rack) *tenantShares {
 
 // canAdmit reports whether a change of rack waits, and has a slot.
 func (announcer *announcer) canAdmit(rack *rack, hostSlotCount int) bool {
-	return rack.window.canPop(hostSlotCount) && rack.window.waiting.SkipToKeyFunc(announcer.getShares(rack).hasRoom)
+	return rack.window.canPop(hostSlotCount) && (len(rack.window.waiting.moves) > 0 || announcer.hasOtherChange(rack))
+}
+
+// hasOtherChange reports whether a tenant segment within its share has a change in backlog.others of rack, and gives it the turn.
+func (announcer *announcer) hasOtherChange(rack *rack) bool {
+	return rack.window.waiting.others.SkipToKeyFunc(announcer.getShares(rack).hasRoom)
 }

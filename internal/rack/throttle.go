@@ -17,8 +17,10 @@ const (
 	// The throttle starts when most changes return after targetReturnTime, and then aims for throttledReturnTime. That is
 	// above the longest pause of a feed. The run queue alone is no target, because other work may keep it long.
 	throttledReturnTime = 250 * time.Millisecond
-	// The rate is multiplied by one of these: when most changes return late to a saturated host, when that is only saturated, and otherwise.
-	congestedFactor, saturatedFactor, idleFactor = 0.85, 1.06, 1.3
+	// The rate is multiplied by congestedFactor when most changes return late to a saturated host, and by idleFactor on a host that
+	// is not saturated. In between it rises by saturatedIncrease. A factor there would preserve any inequality between the processes.
+	congestedFactor, idleFactor = 0.85, 1.3
+	saturatedIncrease           = 25
 	// minThrottleRate is in changes a second. A process with fewer is never throttled.
 	minThrottleRate = 100
 	// throttleBurstTime is the time whose tokens one Advance may spend.
@@ -35,8 +37,9 @@ type throttle struct {
 	// returnCount and lateCount are those since reviewedAt, of the changes that were admitted after loweredAt.
 	reviewedAt, loweredAt  fabric.Instant
 	returnCount, lateCount int
-	// turn is the index of the rack that gets the next token.
-	turn int
+	// The next token is for a move if isMoveTurn, and else for the first rack from the index turn on.
+	isMoveTurn bool
+	turn       int
 }
 
 func (t *throttle) isActive() bool { return t.rate > 0 }
@@ -68,7 +71,7 @@ func (t *throttle) reviewRate(now fabric.Instant, admittedRate int, host node.Ho
 	case !node.IsSaturated(host, now):
 		t.rate *= idleFactor
 	case hasReturns:
-		t.rate *= saturatedFactor
+		t.rate += saturatedIncrease
 	}
 }
 
@@ -79,24 +82,43 @@ func (t *throttle) takeTokens(now fabric.Instant, count int) {
 	}
 }
 
-// admitInTurns gives the tokens of an active throttle, and the slots of active shares, to the racks in rotation. hostSlotCount is as for runWaitingTimers.
+// admitInTurns gives the tokens of an active throttle, and the slots of active shares, to the oldest move of any rack and to another change
+// in alternation. hostSlotCount is as for runWaitingTimers.
 func (announcer *announcer) admitInTurns(now fabric.Instant, hostSlotCount int) int {
-	t, racks := &announcer.throttle, announcer.host.racks
+	t := &announcer.throttle
 	t.reviewRate(now, announcer.admissionRate.GetRate(now), announcer.host.environment.Host)
-	announcer.shares.countSlots(now, racks, announcer.host.environment.Host)
-	for idleCount := 0; (t.isActive() || announcer.shares.isActive()) && idleCount < len(racks); t.turn++ {
-		t.turn %= len(racks)
-		switch rack := &racks[t.turn]; {
-		case rack.urgentCost >= rackStepBudget || !announcer.canAdmit(rack, hostSlotCount):
+	announcer.shares.countSlots(now, announcer.host.racks, announcer.host.environment.Host)
+	for idleCount := 0; (t.isActive() || announcer.shares.isActive()) && idleCount < 2; t.isMoveTurn = !t.isMoveTurn {
+		switch rack := announcer.selectRack(hostSlotCount); {
+		case rack == nil:
 			idleCount++
 		case t.isActive() && now < t.nextAt:
 			t.limitedAt = now
 			return hostSlotCount
 		default:
-			count := announcer.admitChange(now, rack)
-			t.takeTokens(now, count)
+			count := announcer.admitChange(now, rack, t.isMoveTurn)
+			if t.takeTokens(now, count); !t.isMoveTurn {
+				t.turn++
+			}
 			idleCount, hostSlotCount = 0, hostSlotCount+count
 		}
 	}
 	return hostSlotCount
+}
+
+// selectRack returns the rack with the next change of the class whose turn it is, or nil.
+func (announcer *announcer) selectRack(hostSlotCount int) (selected *rack) {
+	t, racks := &announcer.throttle, announcer.host.racks
+	for offset := range racks {
+		rack := &racks[(t.turn+offset)%len(racks)]
+		switch waiting := &rack.window.waiting; {
+		case !rack.window.canPop(hostSlotCount) || rack.urgentCost >= rackStepBudget:
+		case !t.isMoveTurn && announcer.hasOtherChange(rack):
+			t.turn = (t.turn + offset) % len(racks)
+			return rack
+		case t.isMoveTurn && len(waiting.moves) > 0 && (selected == nil || waiting.moves[0].queuedAt < selected.window.waiting.moves[0].queuedAt):
+			selected = rack
+		}
+	}
+	return selected
 }

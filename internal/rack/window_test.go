@@ -162,11 +162,11 @@ func TestLimitFollowsTheCapacityOfTheFabric(t *testing.T) {
 		w, now, interval := makeWindow(), racktest.Start, time.Second/time.Duration(capacity)
 		var queue []slot
 		for index := range 100 * capacity {
-			w.push(now, 1, timer{slot: slot(index)})
+			w.push(now, 1, timer{slot: slot(index)}, nil)
 		}
 		for step := range 40 * capacity {
 			for w.expireSlots(now, true); w.canPop(w.heldCount); {
-				due := w.pop()
+				due := w.waiting.pop(false, nil)
 				w.admit(now, due)
 				queue = append(queue, due.slot)
 			}

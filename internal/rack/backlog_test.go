@@ -1,0 +1,100 @@
+package rack
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+)
+
+// addMove makes the managed VM with index arrive in the rack with rackIndex by a migration.
+func (f *fixture) addMove(rackIndex int, vni fabric.VNI, index int) fabric.Key {
+	vm := makeVM(index, true)
+	vm.VNI = vni
+	f.requireNoError(f.host.AddVM(f.Now, f.host.racks[rackIndex].id, Arrival{VM: vm, IsMigration: true}))
+	return getKey(vm)
+}
+
+// 2,000 moves a second meet a fabric that carries 400. A fifth of them are of one tenant segment, and a third go to one rack.
+func TestOverloadDelaysMovesInOrder(t *testing.T) {
+	const rackCount, step, surgeStepCount, movesPerStep, returnsPerStep = 50, 25 * time.Millisecond, 400, 50, 10
+	// The last move waits for 40 s. The windows of the racks still differ.
+	const maxReordering = 8 * time.Second
+	f := newQueuedFabric(t, rackCount, 100)
+	var moves []fabric.Key
+	for stepIndex := 0; stepIndex < surgeStepCount || len(f.returnedAt) < len(moves); stepIndex++ {
+		for count := 0; stepIndex < surgeStepCount && count < movesPerStep; count++ {
+			index := len(moves)
+			rackIndex, vni := index%rackCount, fabric.VNI(2+index%997)
+			if index%3 == 0 {
+				rackIndex = 0
+			}
+			if index%5 == 0 {
+				vni = 1
+			}
+			moves = append(moves, f.addMove(rackIndex, vni, index))
+		}
+		if f.runStep(step, returnsPerStep); stepIndex > 100*surgeStepCount {
+			t.Fatalf("%d of %d moves have returned", len(f.returnedAt), len(moves))
+		}
+	}
+	// The window of the busy rack limits its rate, so only the others are compared.
+	var latestAt fabric.Instant
+	for index, key := range moves {
+		if index%3 == 0 || index%rackCount == 0 {
+			continue
+		}
+		if latestAt = max(latestAt, f.returnedAt[key]); latestAt.Sub(f.returnedAt[key]) > maxReordering {
+			t.Fatalf("move %d returned %v before an earlier one, expected at most %v", index, latestAt.Sub(f.returnedAt[key]), maxReordering)
+		}
+	}
+	if count := f.host.announcer.waitingMoves.total; count != 0 {
+		t.Errorf("%d moves are counted after the backlog, expected 0", count)
+	}
+}
+
+func TestMoveOvertakesTheCreationsOfItsTenant(t *testing.T) {
+	f := newQueuedFabric(t, 1, 100)
+	f.addManagedVMs(testRack, burstVNI, 0, 2000)
+	f.runStep(20*time.Millisecond, 0)
+	move := f.addMove(0, burstVNI, 2000)
+	f.runStep(time.Millisecond, 2)
+	if f.runStep(time.Millisecond, 0); !f.isQueued[move] {
+		t.Error("the move waits behind the creations")
+	}
+}
+
+func TestBurstOfMovesDoesNotDelayAnotherTenant(t *testing.T) {
+	const step, returnsPerStep, maxStepCount = 25 * time.Millisecond, 10, 4 * (minShareLimit + maxOrderedMoves) / 10
+	f := newQueuedFabric(t, 1, 100)
+	for index := range 2000 {
+		f.addMove(0, burstVNI, index)
+	}
+	f.runStep(step, 0)
+	move := f.addMove(0, quietVNI, 0)
+	for range maxStepCount {
+		f.runStep(step, returnsPerStep)
+	}
+	if _, hasReturned := f.returnedAt[move]; !hasReturned {
+		t.Errorf("the move has not returned after %d other changes", len(f.returnedAt))
+	}
+}
+
+// Both processes see the same congestion.
+func TestThrottlesOfTwoProcessesConverge(t *testing.T) {
+	const capacity = 2000
+	limiters, host, now := [2]throttle{{rate: 200}, {rate: 1800}}, &variableHost{100}, fabric.Instant(time.Minute)
+	for range 100 {
+		returnTime := time.Duration((limiters[0].rate + limiters[1].rate) / capacity * float64(throttledReturnTime))
+		now = now.Add(4 * throttleInterval)
+		for index := range limiters {
+			limiter := &limiters[index]
+			limiter.limitedAt = now
+			limiter.recordReturn(now, returnTime)
+			limiter.reviewRate(now, int(limiter.rate), host)
+		}
+	}
+	if slower, faster := limiters[0].rate, limiters[1].rate; faster > 1.2*slower {
+		t.Errorf("the rates are %.0f and %.0f, expected them within 20%%", slower, faster)
+	}
+}

@@ -1,0 +1,48 @@
+# Only moves are late, and in order
+
+## Problem
+
+At 2e9e2cc1 an overload delayed more than moves. One run of `scenarios/capacity.yaml` (10,000 moves/s) at a7c49262 had withdrawals of up to 4.6 s, 1,122 false detections, and an empty reflector that
+never served. In `scenarios/overload.yaml` some moves waited 93 s while later ones took 13. In `scenarios/tenant-burst.yaml` other tenants' moves took seconds.
+
+All runs below shared the machine with builds at idle priority, which took 2 to 5 of its 32 cores during the full-size ones. Each figure is one run.
+
+## Who waited
+
+The fabric nearly kept up for the first 20 s, with a median move of 300 ms, and 400 runnable threads. `perf record -g` over all processes gave 16.9 cores in switches, 7.4 in reflectors and 2.1 in rack processes.
+
+A reflector's loop needed 0.21 cores. The kernel gives an always runnable thread of weight 1,024, beside 12 switches of weight 423 (`nice 4`), 0.17 of a core. So **the reflectors were the bottleneck, although they had a quarter of the CPU time**:
+the median move spent 665 ms between its first and its last reflector. A reflector that is late lengthens every detection and every pause of its feeds, and its racks see late returns while others do not.
+
+**A wrong lead:** that the rack process sends no BFD in a surge because `Workload.HandleDatagram` runs the plan's events without a bound. Those took 0.3 cores of 24 processes, and the first false detections were all of switches.
+
+## Changes
+
+| change | why | measured alone |
+|---|---|---|
+| The lab runs switches at `nice 10` instead of 4 | A reflector has its own machine in a real fabric. **This is a change of the lab, and no gain of the product** | 375 switches on 8 cores at 8,000 moves/s with five faults, at `nice 12`: move p99 5,814 → 1,447 ms, longest withdrawal 1,645 → 493 ms, other violations 8 → 0, false detections 19 → 525. I took 10 for fewer of those |
+| Moves wait in one order per process; other changes take turns by tenant segment | With turns, a large tenant segment's early moves waited for the end of the backlog, and a move waited behind its own tenant's creations | `TestOverloadDelaysMovesInOrder`, `TestMoveOvertakesTheCreationsOfItsTenant` |
+| The throttle's rate rises by a constant | With factors both ways, two processes keep any ratio of their rates | `TestThrottlesOfTwoProcessesConverge`: 164 and 1,562 a second before, within 20% now |
+| A tenant's burst holds no join | `isBursting` was meant for a burst of the whole fabric | by a tester (a model), 200 switches: `move_with_join_ms` p99 5,412 → 1,415 |
+| The repair of a large table takes a synchronization slot, whose timeout follows the run queue | A request for one tenant segment counted as short. So after a burst all switches merged 130,000 records at once, each ahead of its moves. A slot timed out after 50 ms, which a switch on a saturated host waits for a core | 375 switches, with a first version that sent everybody one UPDATE: other tenants' p99 4,752 → 1,749 ms, false detections 10,810 → 3,445 |
+| On a crowded host a tenant segment streams a quarter of its share's burst | 1,875 new records on 1,500 switches delayed other moves by up to 1.3 s | not alone |
+| A join marks only its tenant segment's unsent changes | It invalidated all marks of three feeds, and every second move causes joins | the profile at full size: `sendEagerChanges` 1.61 → 1.17 cores |
+| The pending changes keep their memory between standby batches | The table shrank and grew with each batch: 110 KB/s per switch, and page faults | the same: `addPending` 0.79 → 0.58 cores |
+
+A tenant segment with over a quarter of its process's waiting moves loses their order, and takes turns. Five tenants that burst with moves at once count as an overload.
+
+## A late move can delay broadcasts
+
+An ingress floods to the racks that its table has. If a rack's only VM of a tenant segment has arrived by a move that is late, the rack gets none of that tenant segment's broadcasts meanwhile, and the checker counts `late_broadcasts` too.
+
+| option | verdict |
+|---|---|
+| Admit a rack's first VM of a tenant segment first | 56% of the moves of the reference fabric are such, and they are the expensive ones. At 30,000 moves/s they alone exceed the capacity. By estimate a quarter of the violations would remain, and moves would lose their order |
+| Flood to every rack that has a backlog | Five times the copies, in an overload, and frames for racks that do not host the tenant |
+| Excuse them in the checker | The guests do lose those broadcasts |
+
+So it stays a known issue.
+
+## Small fabrics mislead
+
+A lab in a CPU set estimates its run queue from the whole host's. Beside other labs that estimate is too low, so detections come early and no burst is deferred. And the cost of a route does not shrink with the fabric, so 20,000 creations a second weigh four times as much on 8 cores.
