@@ -7,9 +7,10 @@ import (
 )
 
 // A reflector or a rack process serves a hundred switches and wakes them in a row. So switches run
-// under SCHED_BATCH, in which a process that wakes up preempts nobody, and at a lower priority.
+// under SCHED_BATCH, in which a process that wakes up preempts nobody, and at a lower priority. Beside a dozen runnable switches, an
+// increment of 4 left a reflector less of a core than 10,000 moves/s need (journal/order-under-overload.md).
 // A failure to apply either costs only latency. They are not bound to cores: see journal/overload.md.
-const niceIncrement = 4
+const niceIncrement = 10
 
 // setBatchScheduling sets the policy that the calling thread's next child inherits.
 func setBatchScheduling(isBatch bool) {
