@@ -171,3 +171,15 @@ func BenchmarkCheckSmallHistory(b *testing.B) {
 		}
 	}
 }
+
+func TestMovesOutsideBurstsOmitTheBurstingTenantSegment(t *testing.T) {
+	for _, isBursting := range []bool{false, true} {
+		s, expected := newMeasuredScript(), 2
+		if s.oracle.BurstVNIs = []fabric.VNI{fabric.MaxVNI}; isBursting {
+			s.oracle.BurstVNIs[0], expected = s.oracle.VMs[managedVM].Key.VNI, 0
+		}
+		if count := s.check(t).MoveOutsideBursts.Count; count != expected {
+			t.Errorf("with a burst in VNI %d there are %d samples, expected %d", s.oracle.BurstVNIs[0], count, expected)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type Oracle struct {
 	Networks map[fabric.VNI][]fabric.VNI
 	// Events is in order of time.
 	Events []Event
+	// BurstVNIs holds the tenant segment of each burst of creations.
+	BurstVNIs []fabric.VNI
 	// Tenures has the owners of each reused IP, in order of time.
 	Tenures map[fabric.IPv4][]plan.Tenure
 	// MoveFlows and RestartFlows hold the IDs of the flows that only measure a figure. A restart flow hashes to a restarted switch.

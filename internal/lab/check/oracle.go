@@ -3,6 +3,7 @@ package check
 import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/plan"
+	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
 )
 
@@ -40,6 +41,11 @@ func NewOracle(schedule *plan.Plan) *Oracle {
 	}
 	for index, event := range schedule.Events {
 		oracle.Events[index] = Event{event.At, int(event.VM), event.To, event.IsPrepared}
+	}
+	for _, fault := range schedule.Faults {
+		if fault.Action == scenario.ActionBurst {
+			oracle.BurstVNIs = append(oracle.BurstVNIs, layout.Segments[fault.Segment].VNI)
+		}
 	}
 	oracle.Networks = map[fabric.VNI][]fabric.VNI{}
 	for _, subnets := range layout.Networks {

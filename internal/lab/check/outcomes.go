@@ -55,6 +55,7 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 	var samples, exempt moveSamples
 	var creations creationSamples
 	var stages moveStages
+	var outsideBursts []float64
 	bySecond := map[int][]float64{}
 	for index, result := range results.moveOutcomes {
 		vm, position := c.findEventLocationEpoch(index)
@@ -87,12 +88,16 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 		location.at, location.router = result.lastAt, result.last
 		results.addSlowSample("move_ms", latency, location, "was last to point to rack %d, %v after the move (join: %t)", move.rack, latency, move.isJoin)
 		samples.add(latency, move.isJoin, isDuringResync)
+		if bursting := c.oracle.BurstVNIs; len(bursting) > 0 && !slices.Contains(bursting, c.oracle.VMs[location.vm].Key.VNI) {
+			outsideBursts = append(outsideBursts, convertToMilliseconds(latency))
+		}
 		stages.add(vm, move, &result)
 		second := int(c.convertToSeconds(move.start))
 		bySecond[second] = append(bySecond[second], convertToMilliseconds(latency))
 	}
 	output.MoveTimeline, output.MoveStages = report.NewTimeline(bySecond), stages.summarizeSamples()
 	output.Move = report.NewFigure(samples.all, exempt.all)
+	output.MoveOutsideBursts = report.NewDistribution(outsideBursts)
 	output.Create = report.NewFigure(creations.all, creations.exempt)
 	output.MoveDuringResync = report.NewFigure(samples.duringResync, exempt.duringResync)
 	output.MoveWithJoin = report.NewFigure(samples.withJoin, exempt.withJoin)

@@ -21,20 +21,22 @@ type Report struct {
 	Move             Distribution          `json:"move_ms"`
 	MoveDuringResync Distribution          `json:"move_during_resync_ms"`
 	MoveWithJoin     Distribution          `json:"move_with_join_ms"`
-	MoveBlackout     Distribution          `json:"move_blackout_ms"`
-	Create           Distribution          `json:"create_ms"`
-	Withdrawal       Distribution          `json:"withdrawal_ms"`
-	Outage           Distribution          `json:"outage_ms"`
-	BroadcastGap     Distribution          `json:"broadcast_gap_ms"`
-	Resync           Distribution          `json:"resync_s"`
-	Faults           []Fault               `json:"faults"`
-	Exempted         map[string]int        `json:"exempted"`
-	Packets          Packets               `json:"packets"`
-	SwitchRSS        Distribution          `json:"switch_rss_mb"`
-	ReflectorRSS     Distribution          `json:"reflector_rss_mb"`
-	CPUCores         float64               `json:"cpu_cores"`
-	FalseDetections  int                   `json:"false_detections"`
-	Violations       map[Violation]int     `json:"violations"`
+	// MoveOutsideBursts is empty unless the scenario has a burst of creations.
+	MoveOutsideBursts Distribution      `json:"move_outside_bursts_ms,omitzero"`
+	MoveBlackout      Distribution      `json:"move_blackout_ms"`
+	Create            Distribution      `json:"create_ms"`
+	Withdrawal        Distribution      `json:"withdrawal_ms"`
+	Outage            Distribution      `json:"outage_ms"`
+	BroadcastGap      Distribution      `json:"broadcast_gap_ms"`
+	Resync            Distribution      `json:"resync_s"`
+	Faults            []Fault           `json:"faults"`
+	Exempted          map[string]int    `json:"exempted"`
+	Packets           Packets           `json:"packets"`
+	SwitchRSS         Distribution      `json:"switch_rss_mb"`
+	ReflectorRSS      Distribution      `json:"reflector_rss_mb"`
+	CPUCores          float64           `json:"cpu_cores"`
+	FalseDetections   int               `json:"false_detections"`
+	Violations        map[Violation]int `json:"violations"`
 	// ExemptedDeadlines counts, by the counter that they would raise, the exemptions under exempts 5 and 6.
 	ExemptedDeadlines map[Violation]int `json:"excused,omitempty"`
 

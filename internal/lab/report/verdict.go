@@ -108,7 +108,7 @@ func (report *Report) formatFigures() []string {
 		Distribution
 	}{
 		{"move_ms", report.Move}, {"move_during_resync_ms", report.MoveDuringResync},
-		{"move_with_join_ms", report.MoveWithJoin}, {"move_blackout_ms", report.MoveBlackout},
+		{"move_with_join_ms", report.MoveWithJoin}, {"move_outside_bursts_ms", report.MoveOutsideBursts}, {"move_blackout_ms", report.MoveBlackout},
 		{"create_ms", report.Create}, {"withdrawal_ms", report.Withdrawal},
 		{"outage_ms", report.Outage}, {"broadcast_gap_ms", report.BroadcastGap}, {"resync_s", report.Resync},
 		{"switch_rss_mb", report.SwitchRSS}, {"reflector_rss_mb", report.ReflectorRSS},
