@@ -40,6 +40,8 @@ type pendingTable struct {
 	byVNI []pendingPosition
 	// count is the number of changes with an owed feed.
 	count int
+	// peakCount is the highest count since the last compaction. count falls to about zero with each batch of a standby feed.
+	peakCount int
 }
 
 func (t *pendingTable) getVNISlot(vni fabric.VNI) *pendingPosition {
@@ -122,7 +124,8 @@ func (t *pendingTable) replace(record *fabric.Address, pendingFeeds feedMask) {
 	if pendingFeeds == 0 {
 		return
 	}
-	if t.count++; change != nil {
+	t.count++
+	if t.peakCount = max(t.peakCount, t.count); change != nil {
 		change.record, change.pendingFeeds = *record, pendingFeeds
 		return
 	}
@@ -145,13 +148,14 @@ func (t *pendingTable) append(change pendingChange) {
 // compact leaves at least half of the capacity free.
 func (t *pendingTable) compact() {
 	previous := t.changes
-	if capacity := max(minPendingCapacity, 2<<bits.Len(uint(t.count))); capacity > cap(previous) || capacity < cap(previous)/4 {
+	if capacity := max(minPendingCapacity, 2<<bits.Len(uint(t.count))); capacity > cap(previous) || t.peakCount < cap(previous)/16 && capacity < cap(previous) {
 		t.changes, t.byKey, t.byVNI = make([]pendingChange, 0, capacity), make([]uint32, 2*capacity), make([]pendingPosition, 1+capacity/changesPerChain)
 	} else {
 		t.changes = t.changes[:0]
 		clear(t.byKey)
 		clear(t.byVNI)
 	}
+	t.peakCount = t.count
 	for index := range previous {
 		if previous[index].pendingFeeds != 0 {
 			t.append(previous[index])

@@ -31,6 +31,8 @@ type changeLog struct {
 	// chunks starts with the one that holds first.
 	chunks       []*logChunk
 	first, count uint64
+	// bindingEnd is count after the latest change of a binding, which change.previousCount does not link.
+	bindingEnd uint64
 	// firstChunk is the number of chunks that have been dropped.
 	firstChunk uint64
 	// tableSize is the number of records of all tenant segments, as of the count sizedCount.
@@ -144,6 +146,8 @@ func (l *changeLog) add(s *serverSegment, added change) {
 	*l.get(l.count) = added
 	if l.count++; added.binding == nil {
 		s.changeCount = l.count
+	} else {
+		l.bindingEnd = l.count
 	}
 }
 

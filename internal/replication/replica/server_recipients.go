@@ -113,10 +113,28 @@ func (x *recipientIndex) markRecipients(log *changeLog) {
 		x.selected = append(x.selected, subscribers|local.getWord(word)|x.importsAll.getWord(word))
 	}
 	for slot := range x.selected.listMembers() {
-		if int(slot) >= len(chunk.recipients) {
-			chunk.recipients = slices.Concat(chunk.recipients, make([]uint64, 64*len(x.used)-len(chunk.recipients)))
-		}
-		chunk.recipients[slot] |= 1 << (index % logChunkSize)
+		x.markChange(chunk, index, slot)
+	}
+}
+
+// markChange marks the change at index, which is in chunk, for the switch with slot.
+func (x *recipientIndex) markChange(chunk *logChunk, index uint64, slot uint32) {
+	if int(slot) >= len(chunk.recipients) {
+		chunk.recipients = slices.Concat(chunk.recipients, make([]uint64, 64*len(x.used)-len(chunk.recipients)))
+	}
+	chunk.recipients[slot] |= 1 << (index % logChunkSize)
+}
+
+// markSegment marks the unsent changes of segment for the switch. Nearly every second move causes a join, after
+// which invalidateMarks would make each feed of that switch test all unsent changes.
+func (stream *stream) markSegment(segment *serverSegment) {
+	p, log := stream.peer, &stream.peer.server.log
+	if !p.isIntroduced || stream.eagerIndex < max(stream.markedFrom, log.first, log.bindingEnd) {
+		stream.invalidateMarks()
+		return
+	}
+	for count := segment.changeCount; count > stream.eagerIndex; count = log.get(count - 1).previousCount {
+		p.server.recipients.markChange(log.getChunk(count-1), count-1, p.slot)
 	}
 }
 
@@ -143,10 +161,10 @@ func (stream *stream) invalidateMarks() { stream.markedFrom = stream.peer.server
 
 func (stream *stream) subscribe(vni fabric.VNI) {
 	p := stream.peer
-	if ordinal := p.server.getOrCreate(vni).ordinal; !p.isReflector && !p.subscriptions.contains(ordinal) {
-		p.subscriptions.add(ordinal)
+	if segment := p.server.getOrCreate(vni); !p.isReflector && !p.subscriptions.contains(segment.ordinal) {
+		p.subscriptions.add(segment.ordinal)
 		p.server.recipients.getOrCreate(vni).subscribers.add(p.slot)
-		stream.invalidateMarks()
+		stream.markSegment(segment)
 	}
 }
 

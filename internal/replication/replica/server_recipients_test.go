@@ -201,3 +201,17 @@ func TestNewOnDemandSessionGetsOnlyAShortReplay(t *testing.T) {
 		t.Errorf("the replay has %d changes, expected %d and a pending offer", count, maxCount)
 	}
 }
+
+func TestJoinTestsOnlyTheUnsentChangesOfItsTenantSegment(t *testing.T) {
+	f := newFanOutFixture(1)
+	session := f.sessions[0]
+	f.openSession(t, session, 1000)
+	for index := range 500 {
+		f.addAddress(fabric.VNI(1+index%100), 1)
+	}
+	f.deliver(t, session, &wire.Follow{VNIs: []fabric.VNI{1}})
+	previousCost := f.server.outputCost
+	if session.peer.stream.sendEagerChanges(); len(session.changes) != 5 || f.server.outputCost-previousCost != 5 {
+		t.Errorf("the stream tested %d changes and sent %d, expected 5 and 5", f.server.outputCost-previousCost, len(session.changes))
+	}
+}
