@@ -11,7 +11,7 @@ import (
 
 const (
 	// A switch that has not read for slotTimeout gives up its slot among the maxSynchronizations.
-	// On a saturated host there are fewer.
+	// On a saturated host there are fewer, and the timeout grows with the run queue, in which the switch may only be waiting.
 	maxSynchronizations, maxSaturatedSynchronizations = 12, 3
 	slotTimeout                                       = 50 * time.Millisecond
 	bulkRetryInterval                                 = 3 * time.Millisecond
@@ -43,12 +43,14 @@ func (p *peer) acceptsAnswers() bool {
 }
 
 // classifyRequests reports whether the next answer of p is one that a move may wait for, or part of a synchronization.
+// After a tenant's burst every switch compares one large table, and all of them merging at once would delay the other tenants.
 func (p *peer) classifyRequests(now fabric.Instant) (isShort, isLong bool) {
 	if !p.acceptsAnswers() {
 		return false, false
 	}
 	count := p.replica.CountRequests(now)
-	return count > 0 && count <= replica.MaxShortCount, count > replica.MaxShortCount
+	isLong = count > replica.MaxShortCount || count > 0 && p.neighbor == nil && p.replica.IsRepairLarge()
+	return count > 0 && !isLong, isLong
 }
 
 // synchronizationClass orders the switches' long requests.
@@ -144,7 +146,7 @@ func (b *bulk) sendSynchronizations(now fabric.Instant, budget int) fabric.Insta
 			}
 			if !isLong {
 				deadline = now
-			} else if now.Sub(p.servedAt) < slotTimeout {
+			} else if !r.stall.HasElapsed(now, p.servedAt.Add(slotTimeout)) {
 				usedSlots++
 			}
 		}

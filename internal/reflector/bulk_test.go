@@ -3,6 +3,7 @@ package reflector
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
@@ -85,5 +86,50 @@ func TestCopySendsWideRowsSeparately(t *testing.T) {
 	f.send(f.second, &wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: 1}}})
 	if expected := []int{1, recordCount - 1}; !slices.Equal(sizes, expected) {
 		t.Errorf("the messages have %v records, expected %v", sizes, expected)
+	}
+}
+
+func TestFewSwitchesAtATimeRepairALargeTableOnASaturatedHost(t *testing.T) {
+	const switchCount, recordCount, waitTime = 3 * maxSaturatedSynchronizations, 3 * wire.MaxAddressCount, 2 * slotTimeout
+	var clients []config.Client
+	for index := range switchCount {
+		clients = append(clients, config.Client{Peer: peeringtest.NewIdentity(uint8(10 + index)), Racks: []fabric.RackID{fabric.RackID(10 + index)}})
+	}
+	f := newFixture(t)
+	if err := f.reconfigureSwitches(append(clients, f.reflector.config.Switches...)...); err != nil {
+		t.Fatal(err)
+	}
+	var records []fabric.Address
+	for index := range recordCount {
+		records = append(records, newAddress(1, 1+index, 1, 1))
+	}
+	f.send(f.first, newUpdate(records...))
+	var switches []*peeringtest.Peer
+	for _, client := range clients {
+		switches = append(switches, f.connectSwitch(client.Peer, client.Racks[0]))
+	}
+	f.host.depth, f.reflector.parameters.BulkWindow = 8, 4096
+	for _, p := range switches {
+		p.IsNotReading = true
+		p.Send(&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: 1, Digests: []uint64{1}}}})
+	}
+	f.RunFor(waitTime)
+	servedCount := 0
+	for _, p := range f.reflector.clients {
+		if p.GetBacklog() >= f.reflector.parameters.BulkWindow {
+			servedCount++
+		}
+	}
+	if servedCount != maxSaturatedSynchronizations {
+		t.Errorf("%d switches were sent a part of the table within %v, expected %d", servedCount, waitTime, maxSaturatedSynchronizations)
+	}
+	for _, p := range switches {
+		p.IsNotReading = false
+	}
+	f.RunFor(time.Second)
+	for index, p := range switches {
+		if len(p.Addresses) != recordCount {
+			t.Errorf("switch %d has %d addresses after reading, expected %d", index, len(p.Addresses), recordCount)
+		}
 	}
 }

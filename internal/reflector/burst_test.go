@@ -162,3 +162,32 @@ func TestRecoveryAsksSwitchesAfterTheMesh(t *testing.T) {
 		t.Errorf("after the pull from the mesh the switch received %v, expected a marker, its rack's tenant segment, and no copy of the pulled table", events)
 	}
 }
+
+func TestTenantBurstHoldsNoJoinAfterABurstOfTheFabric(t *testing.T) {
+	const segmentCount, rackCount, burstVNI, otherVNI = 16, 10, 50, 100
+	f := newBurstFixture(t)
+	for batchIndex := range burstBatchCount {
+		f.send(f.first, newBurstBatch(batchIndex, 1, segmentCount, rackCount))
+	}
+	// The burst of the fabric ends, but the debt of its racks does not.
+	f.RunFor(2 * f.reflector.parameters.CreationBurstTime)
+	f.host.depth = 12
+	f.send(f.first, newBurstBatch(0, burstVNI, 1, rackCount))
+	f.send(f.first, newBurstBatch(1, burstVNI, 1, rackCount), newJoin(otherVNI))
+	if f.reflector.clients[0].replica.HasRequests() {
+		t.Error("the join of another tenant segment waits for the end of the burst")
+	}
+}
+
+func TestCrowdedHostStreamsLessThanTheShareOfATenant(t *testing.T) {
+	const share = 160
+	for runQueueDepth, expected := range map[int]int{0: burstBatchSize, 12: share / 4} {
+		f := newBurstFixture(t)
+		f.reflector.parameters.CreationRate = 8 * share
+		f.send(f.second, newJoin(1))
+		f.host.depth = runQueueDepth
+		if f.send(f.first, newBurstBatch(0, 1, 1, 10)); len(f.second.Addresses) != expected {
+			t.Errorf("with a run queue of %d a subscriber was streamed %d addresses, expected %d", runQueueDepth, len(f.second.Addresses), expected)
+		}
+	}
+}

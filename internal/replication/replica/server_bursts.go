@@ -18,6 +18,8 @@ const (
 	// The tenant segments beyond their share have a burst of their own, tenantBurstFactor times as long as the common one. Its
 	// rate is no higher, because the cold start of a large tenant segment would slow down to that rate, and be streamed whole.
 	tenantBurstFactor = 7
+	// On a crowded host a tenant segment has 1/crowdedBurstDivisor of the burst of its share, if that is at least minCrowdedBurst records.
+	crowdedBurstDivisor, minCrowdedBurst = 4, 32
 	// A rack that has exceeded its reserve counts as quiet again after at most reserveDebtFactor burst times. In a cold start
 	// the racks of a process take turns, and a shorter debt would log the first records of each turn.
 	reserveDebtFactor = 5
@@ -79,9 +81,10 @@ func (s *Server) admitCreation(now fabric.Instant, segment *serverSegment, rack 
 	interval := time.Second / time.Duration(parameters.CreationRate*max(1, parameters.CreationPeerCount/max(1, len(s.peers))))
 	isTenantBurst := !chargeBucket(now, &segment.creations, segmentShareDivisor*interval, burstTime, maxDebt)
 	isRackBurst := !isTenantBurst && !chargeBucket(now, &buckets.share, rackShareDivisor*interval, burstTime, maxDebt)
+	exceedsCrowdedBurst := fabric.Instant(segment.creations).Sub(now) > max(burstTime/crowdedBurstDivisor, minCrowdedBurst*segmentShareDivisor*interval)
 	switch {
 	case s.isOverloaded(now):
-	case isTenantBurst && !s.hasSpareCapacity(now):
+	case (isTenantBurst || exceedsCrowdedBurst) && !s.hasSpareCapacity(now):
 		return false
 	case isTenantBurst && chargeBucket(now, &u.tenantBursts, time.Second/time.Duration(parameters.CreationRate), tenantBurstFactor*burstTime, maxDebt):
 		return true
@@ -163,7 +166,7 @@ func (stream *stream) offerQuietSegments() {
 // isBursting reports whether the switch is a source of a burst of the whole fabric that goes on. Its requests wait for the end,
 // because an answer now would have to be repeated then.
 func (p *Peer) isBursting(now fabric.Instant) bool {
-	return p.burstAt >= p.server.unlogged.startedAt && p.server.isInBurst(now)
+	return p.burstAt >= p.server.unlogged.startedAt && p.server.unlogged.isFabricWide() && p.server.isInBurst(now)
 }
 
 // recordRouteSource follows a route of rack. On a standby feed that is a repeat, so it cannot ask admitCreation.

@@ -63,6 +63,8 @@ type Peer struct {
 	DropsDatagrams bool
 	// IsStreamDelayed keeps the peer's bytes from the machine. Its BFD packets do not count them until then.
 	IsStreamDelayed bool
+	// IsNotReading leaves the machine's bytes in its backlog.
+	IsNotReading bool
 	// Addresses, Bindings, Attachments and AcknowledgedIDs accumulate what the machine sent.
 	Addresses       []fabric.Address
 	Bindings        []fabric.Binding
@@ -154,7 +156,10 @@ func (h *Harness) RunFor(duration time.Duration) {
 // ExchangeBytes delivers both streams of p, without advancing the time or the machine.
 func (h *Harness) ExchangeBytes(p *Peer) {
 	input, output := p.toPeer, p.toMachine
-	if p.toPeer = nil; len(output) > 0 && !p.IsStreamDelayed {
+	if p.toPeer = nil; p.IsNotReading {
+		input, p.toPeer = nil, input
+	}
+	if len(output) > 0 && !p.IsStreamDelayed {
 		p.toMachine = nil
 		h.Machine.HandleStream(h.Now, p.id, output)
 	}
@@ -271,7 +276,12 @@ func (h *Harness) Write(id node.ConnectionID, data []byte) {
 func (h *Harness) WriteShared(id node.ConnectionID, data []byte) { h.Write(id, data) }
 
 // GetBacklog implements node.Network.
-func (h *Harness) GetBacklog(node.ConnectionID) int { return 0 }
+func (h *Harness) GetBacklog(id node.ConnectionID) int {
+	if p := h.peers[id-1]; p.IsNotReading {
+		return len(p.toPeer)
+	}
+	return 0
+}
 
 // IsAcknowledged implements node.Network. A silent peer stands for a broken path.
 func (h *Harness) IsAcknowledged(node.ConnectionID) bool { return false }
