@@ -27,7 +27,9 @@ type networkService struct {
 	isAckNeeded bool
 	// hasPeerWork means that some peer may have unsent buckets, an unsent AckID or an unanswered one.
 	hasPeerWork bool
-	// budget is the number of records that the present Advance may still take from the table.
+	// source is the peer from which much of the table is loading, or nil.
+	source *peer
+	// budget is the weight of the records that the present Advance may still take from the table.
 	budget   int
 	vote     networkVote
 	markers  markerExchange
@@ -72,8 +74,7 @@ func (r *Reflector) RestoreNetworks(records []*vrf.Record) {
 func (service *networkService) handleMessage(now fabric.Instant, p *peer, message wire.Message) (isHandled bool) {
 	switch message := message.(type) {
 	case *wire.NetworkDigests:
-		p.networks.ReceiveDigests(&service.table, p, message)
-		service.hasPeerWork = true
+		service.receiveDigests(p, message)
 	case *wire.NetworkAck:
 		p.networks.acknowledgedID = message.ID
 	case *wire.NetworkRecords:
@@ -99,7 +100,12 @@ func (service *networkService) handleMessage(now fabric.Instant, p *peer, messag
 func (service *networkService) receiveRecords(p *peer, message *wire.NetworkRecords) {
 	r := service.reflector
 	acceptsAll := p.neighbor != nil || p.networks.IsAnswerAwaited() || !r.feed.isMeshComplete()
-	for _, record := range message.Records {
+	records := message.Records
+	if p == service.source && p.networks.IsAnswerAwaited() {
+		service.applyLoaded(records)
+		records = nil
+	}
+	for _, record := range records {
 		if acceptsAll || record.Kind == vrf.KindDeclaration && p.replica.Racks.Contains(fabric.RackID(record.Owner)) {
 			service.applyRecord(record, p.neighbor == nil)
 		} else if current := service.table.Get(record.Key); record.Kind == vrf.KindSubnet && record.IsWithdrawn() && current != nil && current.Sequence >= record.Sequence {
@@ -134,24 +140,33 @@ func (service *networkService) requestAck() uint64 {
 }
 
 func (service *networkService) applyRecord(record *vrf.Record, isOriginated bool) {
-	r, previous := service.reflector, service.table.Get(record.Key)
-	if !service.table.Merge(record) {
+	if !service.mergeRecord(record) {
 		return
 	}
-	r.disk.RecordNetworkChange(record)
-	service.removals.noteRecord(record)
 	if service.changes = append(service.changes, record); isOriginated {
 		service.originated = append(service.originated, record)
 	} else {
 		service.relayed = append(service.relayed, record)
 	}
+}
+
+// mergeRecord is applyRecord without the output to the peers.
+func (service *networkService) mergeRecord(record *vrf.Record) (isApplied bool) {
+	r, previous := service.reflector, service.table.Get(record.Key)
+	if !service.table.Merge(record) {
+		return false
+	}
+	r.disk.RecordNetworkChange(record)
+	service.removals.noteRecord(record)
 	r.gateway.noteNetworkRecord(previous, record)
+	return true
 }
 
 // advance sends what is due, and returns the next deadline.
 func (service *networkService) advance(now fabric.Instant) fabric.Instant {
 	r := service.reflector
 	service.budget = r.parameters.BulkBudget
+	service.advanceLoad()
 	deadline := service.vote.advance(now)
 	service.removals.advance(now)
 	if service.flushOriginated(); service.isAckNeeded {

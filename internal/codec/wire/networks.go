@@ -24,6 +24,8 @@ const maxNetworkRecordLength = 2048
 type NetworkDigests struct {
 	// Digests is the result of vrf.Table.GetDigests.
 	Digests []uint64
+	// Weight is the result of vrf.Table.GetWeight.
+	Weight int
 }
 
 // NetworkRecords carries records of the vrf.Table. A long list is encoded as several messages, of which only the last has
@@ -70,7 +72,7 @@ func appendNetworkMessage(buffer []byte, message Message) []byte {
 	output := writer{buffer: buffer}
 	switch message := message.(type) {
 	case *NetworkDigests:
-		output = output.begin(subtypeNetworkDigests).putBool(len(message.Digests) > 0)
+		output = output.begin(subtypeNetworkDigests).putInteger(uint64(message.Weight), 4).putBool(len(message.Digests) > 0)
 		for _, digest := range message.Digests {
 			output = output.putInteger(digest, 8)
 		}
@@ -111,7 +113,7 @@ func appendNetworkMessage(buffer []byte, message Message) []byte {
 func readNetworkMessage(input *reader, kind subtype) Message {
 	switch kind {
 	case subtypeNetworkDigests:
-		message := &NetworkDigests{}
+		message := &NetworkDigests{Weight: int(input.readInteger(4))}
 		if input.readBool() {
 			for range vrf.BucketCount {
 				message.Digests = append(message.Digests, input.readInteger(8))

@@ -25,6 +25,9 @@ type Peer struct {
 	// hasSentDigests stays set. isAnswerAwaited ends with the peer's answer.
 	hasSentDigests, isAnswerAwaited bool
 	hasReceivedDigests              bool
+	// isHeld means that the comparison waits for Release, with heldDigests if those have arrived.
+	isHeld      bool
+	heldDigests *wire.NetworkDigests
 	// unechoed is used only by a switch.
 	unechoed map[vrf.Key]sourcedRecord
 }
@@ -56,8 +59,31 @@ func (peer *Peer) Open(table *vrf.Table, transport Transport) {
 func (peer *Peer) sendDigests(table *vrf.Table, transport Transport) {
 	if !peer.hasSentDigests {
 		peer.hasSentDigests, peer.isAnswerAwaited, peer.unechoed = true, true, nil
-		transport.Send(&wire.NetworkDigests{Digests: table.GetDigests()})
+		transport.Send(&wire.NetworkDigests{Digests: table.GetDigests(), Weight: table.GetWeight()})
 	}
+}
+
+// HasSentDigests reports whether the comparison has begun.
+func (peer *Peer) HasSentDigests() bool { return peer.hasSentDigests }
+
+// Hold postpones the comparison until Release, and reports false if it has begun. digests is nil unless the peer's have just arrived.
+func (peer *Peer) Hold(digests *wire.NetworkDigests) bool {
+	if peer.isHeld = !peer.hasSentDigests; peer.isHeld && digests != nil {
+		peer.heldDigests = digests
+	}
+	return peer.isHeld
+}
+
+// IsHeld reports whether a later comparison covers each record that the peer is not sent.
+func (peer *Peer) IsHeld() bool { return peer.isHeld }
+
+// GetHeldDigests returns the digests that Hold has kept, or nil.
+func (peer *Peer) GetHeldDigests() *wire.NetworkDigests { return peer.heldDigests }
+
+// Release ends a hold. The caller must pass the result to ReceiveDigests, or call Open if it is nil.
+func (peer *Peer) Release() (digests *wire.NetworkDigests) {
+	digests, peer.isHeld, peer.heldDigests = peer.heldDigests, false, nil
+	return digests
 }
 
 // ReceiveDigests schedules the buckets that differ.
@@ -78,7 +104,7 @@ func (peer *Peer) NoteRecords(message *wire.NetworkRecords) {
 }
 
 // IsAnswerAwaited reports whether the peer may have records from before the session that have not arrived.
-func (peer *Peer) IsAnswerAwaited() bool { return peer.isAnswerAwaited }
+func (peer *Peer) IsAnswerAwaited() bool { return peer.isAnswerAwaited || peer.isHeld }
 
 // HasUnsent reports whether SendBuckets has work.
 func (peer *Peer) HasUnsent() bool {
@@ -86,7 +112,7 @@ func (peer *Peer) HasUnsent() bool {
 }
 
 // HasSentTable reports whether the peer had, or has been sent, every record of the table, provided that each change has gone to SendChanges.
-func (peer *Peer) HasSentTable() bool { return !peer.isAnswerAwaited && !peer.HasUnsent() }
+func (peer *Peer) HasSentTable() bool { return !peer.IsAnswerAwaited() && !peer.HasUnsent() }
 
 // SendChanges sends message. If the peer has a backlog of window bytes it leaves the records to SendBuckets, so no queue grows.
 func (peer *Peer) SendChanges(transport Transport, message *wire.NetworkRecords, window int) {
@@ -103,7 +129,7 @@ func (peer *Peer) SendChanges(transport Transport, message *wire.NetworkRecords,
 
 // HasSentDefinitions is HasSentTable for the records that are a vrf.Key.IsDefinition.
 func (peer *Peer) HasSentDefinitions() bool {
-	return (peer.hasReceivedDigests || !peer.hasSentDigests) && peer.unsentDefinitions.isEmpty()
+	return (peer.hasReceivedDigests || !peer.hasSentDigests && !peer.isHeld) && peer.unsentDefinitions.isEmpty()
 }
 
 // SendDefinitions is SendBuckets for those records. budget counts the other records of their buckets too.
@@ -119,16 +145,18 @@ func (peer *Peer) SendDefinitions(table *vrf.Table, transport Transport, window,
 	return budget
 }
 
-// SendBuckets sends unsent buckets until the backlog has window bytes or it has sent budget records, and returns the remaining budget.
+// SendBuckets sends unsent buckets until the backlog has window bytes or its records have the weight budget, and returns the remaining budget.
 func (peer *Peer) SendBuckets(table *vrf.Table, transport Transport, window, budget int) int {
 	var message wire.NetworkRecords
 	if !peer.HasUnsent() || transport.GetBacklog() >= window {
 		return budget
 	}
-	for !peer.unsent.isEmpty() && len(message.Records) < budget {
+	for !peer.unsent.isEmpty() && budget > 0 {
 		bucket := peer.unsent.takeFirst()
 		peer.unsentDefinitions.remove(bucket)
-		message.Records = append(message.Records, table.ListBucket(bucket)...)
+		for _, record := range table.ListBucket(bucket) {
+			message.Records, budget = append(message.Records, record), budget-record.GetWeight()
+		}
 	}
 	if peer.unsent.isEmpty() {
 		message.IsFinal, peer.isAnswerDue = peer.isAnswerDue, false
@@ -136,5 +164,5 @@ func (peer *Peer) SendBuckets(table *vrf.Table, transport Transport, window, bud
 	if message.IsFinal || len(message.Records) > 0 {
 		transport.Send(&message)
 	}
-	return budget - len(message.Records)
+	return budget
 }
