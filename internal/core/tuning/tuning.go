@@ -38,6 +38,8 @@ type Parameters struct {
 	// A reflector lets another answer with finer digests first if the table's records, times the pulls from that one, exceed RefinementThreshold.
 	// A switch delegates the offer of a partial table if its records, times the partial tables, exceed that.
 	RefinementThreshold int
+	// A recovering reflector examines another's offer of more than MaxPromptOfferCount tenant segments only as PullWindow permits.
+	MaxPromptOfferCount int
 	// JoinWindow bounds the requests that a starting switch has outstanding with each reflector.
 	JoinWindow int
 	// FillRate bounds the records per second at which a reflector fills the partial tables of one switch.
@@ -86,7 +88,7 @@ func GetDefaults() *Parameters {
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 1 << 13,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second, CreationPeerCount: 200,
 		RecoveryOfferDelay: 2 * time.Second, OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 2 * time.Minute,
-		ExclusivePullCount: 16, RefinementThreshold: 2048,
+		ExclusivePullCount: 16, RefinementThreshold: 2048, MaxPromptOfferCount: 256,
 		PullWindow: 1 << 17, ReadinessBudget: 4, OutputBudget: 1 << 18, JoinWindow: 128, FillRate: 200_000, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,

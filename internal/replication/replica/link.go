@@ -61,9 +61,10 @@ type link struct {
 	// those that may be ready for a request, and urgentQueue those of them that need no credit.
 	pulls              map[fabric.VNI]pull
 	queue, urgentQueue []fabric.VNI
-	// generation counts the peer's answers to markers.
-	generation uint64
-	hiding     hidingTombstones
+	backlog            offerBacklog
+	// generation counts the peer's answers to markers, and offerSerial its offers.
+	generation, offerSerial uint64
+	hiding                  hidingTombstones
 	linkSession
 }
 
@@ -125,10 +126,13 @@ func (l *link) setSuspended(isSuspended bool) {
 }
 
 // IsReconciled reports whether everything that the peer has offered is merged.
-func (l *link) IsReconciled() bool { return len(l.pulls) == 0 }
+func (l *link) IsReconciled() bool { return len(l.pulls)+l.backlog.count == 0 }
 
 // IsReconciledUpTo reports whether everything that the peer offered before generation began is merged.
 func (l *link) IsReconciledUpTo(generation uint64) bool {
+	if l.backlog.hasOfferBefore(generation) {
+		return false
+	}
 	for _, p := range l.pulls {
 		if p.generation < generation {
 			return false

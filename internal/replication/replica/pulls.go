@@ -13,6 +13,8 @@ type pull struct {
 	// offer is the latest that no request has followed, if hasOffer.
 	offer    wire.SegmentDigest
 	hasOffer bool
+	// offerSerial is the link's at the arrival of offer.
+	offerSerial uint64
 	// next is the request that is due whatever the digests are, and sent the outstanding one.
 	next, sent requestKind
 	// generation is the link's at the oldest cause of this pull, and offerGeneration at the oldest that needs the next request.
@@ -42,6 +44,8 @@ const (
 	maxMergedCount = 8
 	// minPullCost is about the size of one bucket. A smaller table costs less.
 	minPullCost = 64
+	// A pull is large if its cost exceeds PullWindow over largePullDivisor.
+	largePullDivisor = 16
 	// minRecordsPerDigest is well below the size of a bucket, so it limits only the request to a much smaller table.
 	minRecordsPerDigest = 8
 )
@@ -108,7 +112,7 @@ func (l *link) addOffer(s *Table, offer wire.SegmentDigest) {
 	if !p.hasOffer {
 		p.offerGeneration = l.generation
 	}
-	p.offer, p.hasOffer = offer, true
+	p.offer, p.hasOffer, p.offerSerial = offer, true, l.offerSerial
 	l.setPull(offer.VNI, p)
 }
 
@@ -173,14 +177,19 @@ func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
 		}
 		subscription.Digests, subscription.BindingDigests = batch.digests[start:], s.Bindings.GetDigests()
 	}
-	cost = min(minPullCost, 2*segmentCost+max(s.CountRecords(), int(p.offer.RecordCount))) + len(subscription.Digests) + max(0, int(p.offer.RecordCount)-s.CountRecords())
+	cost = estimatePullCost(s, p.offer) + len(subscription.Digests)
 	scope := l.owner.qualifyRequest(vni, p.next)
 	l.pulls[vni] = pull{
-		sent: max(p.next, repairRequest), scope: scope, generation: p.generation, sentOffer: p.offer, isOfferOnly: p.next == noRequest,
+		sent: max(p.next, repairRequest), scope: scope, generation: p.generation, offerSerial: p.offerSerial, sentOffer: p.offer, isOfferOnly: p.next == noRequest,
 		cost: cost, isLoad: int(p.offer.RecordCount) > 2*s.CountRecords(),
 	}
 	batch.subscriptions = append(batch.subscriptions, subscription)
 	return cost
+}
+
+// estimatePullCost returns pull.cost, apart from the digests of the request.
+func estimatePullCost(s *Table, offer wire.SegmentDigest) int {
+	return min(minPullCost, 2*segmentCost+max(s.CountRecords(), int(offer.RecordCount))) + max(0, int(offer.RecordCount)-s.CountRecords())
 }
 
 // admitOffer reports whether offer needs a request now. Otherwise it ends the pull, or makes it wait for another link's.
@@ -194,7 +203,7 @@ func (l *link) admitOffer(s *Table, offer wire.SegmentDigest) bool {
 		s.waiters = append(s.waiters, l)
 		return false
 	}
-	if int(offer.RecordCount)-s.CountRecords() > l.parameters.ExclusivePullCount || l.isCopySource && !s.hasBeenPulled {
+	if int(offer.RecordCount)-s.CountRecords() > l.parameters.ExclusivePullCount || l.isCopySource && !s.hasBeenPulled || l.backlog.count > 0 {
 		s.hasBeenPulled = true
 		s.puller = l
 	}
@@ -236,7 +245,7 @@ func (l *link) completePull(vni fabric.VNI) requestKind {
 func (l *link) releasePulls(areRequestsLost bool) {
 	var requested []fabric.VNI
 	for vni, p := range l.pulls {
-		if p.sent != noRequest && (areRequestsLost || !l.keepsLargePulls || p.cost <= l.parameters.PullWindow/maxPullerCount) {
+		if p.sent != noRequest && (areRequestsLost || !l.keepsLargePulls || p.cost <= l.parameters.PullWindow/largePullDivisor) {
 			requested = append(requested, vni)
 		}
 	}

@@ -73,7 +73,7 @@ func (session *meshSession) open() {
 	session.reverse.peer.OpenSession(session.reverse)
 }
 
-// runStep is half of a round trip, in which each session sends at most chunkCount chunks. It reports whether any had output.
+// runStep is half of a round trip, in which each session sends at most chunkCount chunks. It reports whether any work remains.
 func (f *meshFixture) runStep(chunkCount int) (hasOutput bool) {
 	f.now = f.now.Add(time.Millisecond)
 	var decoder wire.Decoder
@@ -97,7 +97,7 @@ func (f *meshFixture) runStep(chunkCount int) (hasOutput bool) {
 	}
 	for _, s := range f.servers {
 		startedAt := time.Now()
-		s.Advance(f.now)
+		hasOutput = s.Advance(f.now) || hasOutput
 		f.recordCall(s, startedAt)
 	}
 	for _, session := range f.sessions {

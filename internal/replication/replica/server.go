@@ -14,7 +14,7 @@ import (
 	"bilvane.example/evpn/internal/replication/table"
 )
 
-// maxPullerCount is the number of peers that share PullWindow when more have offers.
+// maxPullerCount is the number of peers that share PullWindow when more have offers, unless the mesh is larger.
 const maxPullerCount = 16
 
 // ServerHost is the reflector around a Server.
@@ -88,6 +88,8 @@ type Server struct {
 	restore           restoreState
 	// outputCost counts the logged changes and the tenant segments that the streams have visited since the last Advance.
 	outputCost int
+	// backlogCost counts the offers that have left the backlogs since then.
+	backlogCost int
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
 	// hasDelegations means that some Peer.delegations may not be empty.
@@ -210,7 +212,7 @@ func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabri
 // Advance sends the requests, markers and answers to markers that are due, and collects tombstones. It reports
 // whether work remains. Changes and answers to requests wait for the owner's calls of each Peer.
 func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
-	s.outputCost = 0
+	s.outputCost, s.backlogCost = 0, 0
 	if s.IsRestoring() {
 		return false
 	}
@@ -220,7 +222,7 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	hasWork = s.unverifiedRecords.reviewUnverifiedRecords(now)
 	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue
 	s.updateReadiness()
-	hasWork = s.reviewDelegations() || hasWork
+	hasWork = s.reviewDelegations() || s.backlogCost >= backlogBudget || hasWork
 	hasWork = s.advanceScope(now) || s.isReadinessDue || hasWork
 	s.retention.advanceWatermark(now)
 	return s.retention.collectTombstones(now) || hasWork
@@ -255,7 +257,7 @@ func (s *Server) sendRequests(now fabric.Instant) {
 		}
 	}
 	// A request may exceed the share. One connection is slow on a lossy path, so it never takes the credit of others.
-	share := max(1, credit/min(busyCount+1, maxPullerCount))
+	share := max(1, credit/min(busyCount+1, max(maxPullerCount, len(s.reflectors)+1)))
 	for _, p := range s.peers {
 		if !p.isSuspended {
 			credit -= min(p.outstandingCost, share)
@@ -269,10 +271,11 @@ func (s *Server) sendRequests(now fabric.Instant) {
 			credit -= min(share, p.requestPulls(min(credit, share-p.outstandingCost)))
 		}
 		if p.isIntroduced && !p.isSuspended {
-			s.pullCount += len(p.pulls)
+			s.pullCount += len(p.pulls) + p.backlog.count
 		}
 	}
 	s.askSuspendedReflectors(share)
+	s.hasRequests = s.hasRequests || s.backlogCost >= backlogBudget
 }
 
 // askSuspendedReflectors requests what the working ones have not supplied, because a reflector that stalls again and again may
@@ -282,7 +285,7 @@ func (s *Server) askSuspendedReflectors(share int) {
 		share = 0
 	}
 	for _, p := range s.reflectors {
-		if p.isSuspended && p.isIntroduced && (len(p.urgentQueue) > 0 || len(p.queue) > 0 && share > p.outstandingCost) {
+		if p.isSuspended && p.isIntroduced && (len(p.urgentQueue) > 0 || len(p.queue)+p.backlog.count > 0 && share > p.outstandingCost) {
 			p.requestPulls(share - p.outstandingCost)
 			p.releasePulls(false)
 		}
@@ -294,5 +297,9 @@ func (p *Peer) requestPulls(credit int) (cost int) {
 	if p.stream.stateWatermark(); p.isReflector {
 		p.relays.sendReceipts()
 	}
-	return p.sendRequests(credit)
+	// An offer of the backlog is taken only with the credit to request it, so that the next link finds its table taken.
+	for cost = p.sendRequests(credit); cost < credit && p.drainBacklog(credit-cost); {
+		cost += p.sendRequests(credit - cost)
+	}
+	return cost
 }

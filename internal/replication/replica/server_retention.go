@@ -204,7 +204,7 @@ func (retention *retention) mergeWatermark(now fabric.Instant, watermark fabric.
 	}
 	for _, p := range s.peers {
 		p.merged = wire.Receipt{}
-		p.cursor, p.pulls, p.queue, p.urgentQueue = wire.Cursor{}, nil, nil, nil
+		p.cursor, p.pulls, p.queue, p.urgentQueue, p.backlog = wire.Cursor{}, nil, nil, nil, offerBacklog{}
 	}
 	s.incarnation, s.log.first = s.incarnation+2, s.log.count
 	s.applied.Clear()

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/wire"
+)
+
+// Each reflector offers a recovering one every tenant segment, and nearly all of those offers are covered before their turn. So they wait
+// as they have arrived, and become pulls only as the credit permits. A scoped round needs none of them, because its answers offer its scope again.
+
+// backlogBudget bounds the offers that one Advance takes from the backlogs.
+const backlogBudget = 1 << 14
+
+// offerBatch holds offers of one message.
+type offerBatch struct {
+	offers []wire.SegmentDigest
+	// generation and serial are the link's generation and offerSerial at the arrival.
+	generation, serial uint64
+	// isRetry means that each offer has waited once for the pull of another link.
+	isRetry bool
+}
+
+// offerBacklog holds the offers of one link that are no pulls yet.
+type offerBacklog struct {
+	batches []offerBatch
+	// retries collects the offers of the first batch whose table another link is sending.
+	retries []wire.SegmentDigest
+	// count is the number of offers in batches and retries.
+	count int
+}
+
+// postponeOffer reports whether it has put offer into the backlog.
+func (p *Peer) postponeOffer(offer *wire.Offer) bool {
+	b := &p.backlog
+	isUrgent := func(offered wire.SegmentDigest) bool { return p.findSegment(offered.VNI).isUrgent }
+	if !p.isReflector || p.server.Tracker.HasRecovered() || len(offer.Segments) <= p.parameters.MaxPromptOfferCount || b.count > maxOutstandingCount ||
+		len(offer.Segments) <= wire.MaxScopeLength && slices.ContainsFunc(offer.Segments, isUrgent) {
+		return false
+	}
+	b.batches = append(b.batches, offerBatch{offers: slices.Clone(offer.Segments), generation: p.generation, serial: p.offerSerial})
+	b.count += len(offer.Segments)
+	return true
+}
+
+// hasOfferBefore reports whether some offer has arrived before generation began.
+func (b *offerBacklog) hasOfferBefore(generation uint64) bool {
+	return slices.ContainsFunc(b.batches, func(batch offerBatch) bool { return batch.generation < generation })
+}
+
+// drainBacklog turns offers into pulls until their estimated cost reaches credit. It reports whether it has taken any.
+func (p *Peer) drainBacklog(credit int) (hasTaken bool) {
+	s, b := p.server, &p.backlog
+	for len(b.batches) > 0 && credit > 0 && s.backlogCost < backlogBudget {
+		batch := &b.batches[0]
+		hasTaken = true
+		offer := batch.offers[0]
+		batch.offers, b.count, s.backlogCost = batch.offers[1:], b.count-1, s.backlogCost+1
+		switch segment := p.findSegment(offer.VNI); {
+		case p.isQuarantined(offer.VNI) || p.covers(segment, offer):
+		case segment.puller != nil && !batch.isRetry:
+			b.retries, b.count = append(b.retries, offer), b.count+1
+		default:
+			p.addEarlierOffer(offer, batch.generation, batch.serial)
+			if segment.puller == nil {
+				credit -= estimatePullCost(segment, offer)
+			}
+		}
+		if len(batch.offers) == 0 {
+			b.finishBatch()
+		}
+	}
+	return hasTaken
+}
+
+func (b *offerBacklog) finishBatch() {
+	finished := b.batches[0]
+	b.batches[0], b.batches = offerBatch{}, b.batches[1:]
+	if len(b.retries) > 0 {
+		b.batches, b.retries = append(b.batches, offerBatch{b.retries, finished.generation, finished.serial, true}), nil
+	}
+}
+
+// addEarlierOffer is addOffer for one that has arrived at generation and serial. It replaces no later one.
+func (l *link) addEarlierOffer(offer wire.SegmentDigest, generation, serial uint64) {
+	p := l.pulls[offer.VNI]
+	if !p.hasOffer {
+		p.offerGeneration = generation
+	}
+	if !p.hasOffer || p.offerSerial < serial {
+		p.offer, p.hasOffer, p.offerSerial = offer, true, serial
+	}
+	p.offerGeneration = min(p.offerGeneration, generation)
+	l.setPull(offer.VNI, p)
+	p = l.pulls[offer.VNI]
+	p.generation = min(p.generation, generation)
+	l.pulls[offer.VNI] = p
+}
