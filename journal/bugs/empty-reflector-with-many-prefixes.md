@@ -2,8 +2,12 @@
 
 **Found** by a tester (a model), in 0.4. A reflector restarts with an empty disk. With 20 switches and 300,000 prefixes it received 81 MB, against 1 MB with its disk. With 60 switches and a million, nodes stalled for 1.5 s and links failed.
 
-**Cause,** by the tester's reading: every peer answers the digests with all differing buckets at once, and the reflector streams each record back to every switch. Budgets count a record of 64 prefixes as one.
+**Cause.** Every peer answered the empty table's digests with all buckets at once, and the reflector streamed each record back to every peer. Budgets counted a record of 64 prefixes as one.
 
-**Not fixed,** and not attempted yet. Pull from one peer at a time, as the address table does, and count budgets in bytes.
+**Fix.** NetworkDigests has the table's weight: its records plus their prefixes. A reflector that has not asked a peer yet, and lacks more than one step's budget, loads from that one.
+It holds the comparisons with the others, in both directions, and sends them none of the loaded records. They follow once the source has answered, or is suspended or lost, and the first with a much larger table is the next source.
+A source has sent its digests, so it holds no comparison with this reflector, and no cycle waits. Budgets count weights.
 
-**Test:** `limits/empty_reflector_with_many_prefixes`, an expected failure.
+**Cost.** While it loads, the reflector gets no votes from the held reflectors, and answers no held switch. Smaller tables are compared as before. A reflector with an outdated disk still asks every peer at once.
+
+**Tests:** `limits/empty_reflector_with_many_prefixes`, `TestEmptyReflectorLoadsNetworksFromOnePeer` and `TestHeldSwitchGetsTheLoadedNetworks`.
