@@ -110,4 +110,4 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 ## Found in 0.4, and not attempted yet
 
 Each has a file of the same name in `bugs/`: `core/restarted_site_takes_older_location`, `core/restarted_switch_forwards_nothing_without_reflector`, `core/restart_of_all_nodes_revives_expired_rack`, `core/restore_revives_vm_of_dead_switch`,
-`core/undated_timeout_revives_address`, `core/one_way_link_after_outage_is_used`, `core/quarantine_blocks_other_tenant` and `limits/empty_reflector_with_many_prefixes`.
+`core/undated_timeout_revives_address`, `core/one_way_link_after_outage_is_used` and `core/quarantine_blocks_other_tenant`.

@@ -41,6 +41,15 @@ and the next request has the digests of what has arrived. `TestInterruptedLoadIs
 
 Canceling the first answer was rejected: the socket buffers of a slow receiver hold several hundred thousand records, which each handover would repeat.
 
+## The offers of 47 reflectors
+
+Each offers an empty reflector all 100,000 tenant segments of the target, and each offer became an entry of a map, then a waiter, and was then found to be covered. `BenchmarkEmptyReflector` has that shape with a tenth of
+the addresses. The empty replica took 5.1 and 5.7 s, of which the records were about 0.3. Now a large offer to a recovering reflector stays in a list as it has arrived, and is examined only with credit to request it. One whose table another
+peer is sending goes to the end of the list once. That takes 0.85 s, in two runs.
+
+Waiting at the head of the list was rejected on paper: the reflectors list their tenant segments in different orders, so each would stop after about 20 offers per round trip.
+The window is now shared by the whole mesh. With 16 shares the first 16 peers of the configuration kept it, however distant.
+
 ## Partial tables
 
 A switch knows which of its reflectors hold a whole import. It names one in a DelegatedOffer, with its incarnation, and sends the pending changes that this one lacks. The receiver flushes that reflector by a direct marker,

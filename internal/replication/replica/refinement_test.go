@@ -281,3 +281,33 @@ func BenchmarkComparison(b *testing.B) {
 		}
 	}
 }
+
+func TestRecoveringReflectorRequestsEachOfManyTenantSegmentsOnce(t *testing.T) {
+	const segmentCount, recordCount, peerCount = 3000, 10, 4
+	parameters := tuning.GetDefaults()
+	parameters.PullWindow = 4000
+	f := &meshFixture{TB: t, now: testStart}
+	empty := f.addServer(parameters)
+	// Only the last peer has the later version of every hundredth record.
+	makeLatestTables := func() []table.Segment {
+		return makeTables(segmentCount, recordCount, func(index int) fabric.Sequence { return fabric.Sequence(2 - min(1, index%100)) })
+	}
+	var sources []*meshSession
+	for range peerCount - 1 {
+		sources = append(sources, f.connect(f.addServer(parameters, makeUnchangedTables(segmentCount, recordCount)...), empty))
+	}
+	sources = append(sources, f.connect(f.addServer(parameters, makeLatestTables()...), empty))
+	maxPullCount := 0
+	for !empty.Tracker.HasRecovered() {
+		f.runStep(1)
+		maxPullCount = max(maxPullCount, len(sources[0].reverse.peer.pulls))
+	}
+	for _, expected := range makeLatestTables() {
+		if actual := empty.GetTable(expected.VNI()); actual == nil || actual.GetRootDigest() != expected.GetRootDigest() {
+			t.Fatalf("the reflector has recovered with another digest of VNI %d than %#x", expected.VNI(), expected.GetRootDigest())
+		}
+	}
+	if count := empty.Counters.BulkRecordsReceived; count > segmentCount*recordCount*12/10 || maxPullCount > segmentCount/4 {
+		t.Errorf("the reflector received %d records and had up to %d pulls from one peer, expected about %d and at most %d", count, maxPullCount, segmentCount*recordCount, segmentCount/4)
+	}
+}
