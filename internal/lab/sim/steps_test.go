@@ -161,13 +161,13 @@ var limitCases = []struct {
 	name, topology string
 	prepare        func(s *script)
 }{
-	{name: "reference_table", topology: "switches: 4, racks: 96, segments: 9000, vms: 1800000, segment_size_zipf: 0.8"},
-	{name: "largest_tenant_segment", topology: "switches: 4, racks: 48, segments: 1, vms: 1500000"},
-	{name: "largest_tenant_segment_on_demand", topology: "switches: 4, racks: 48, segments: 1, vms: 1500000, import: on_demand"},
-	{name: "100000_tenant_segments", topology: "switches: 4, racks: 16, segments: 100000, vms: 200000, import: all"},
-	{name: "65536_addresses_per_rack", topology: "switches: 4, racks: 4, segments: 4, vms: 70000, large_racks: {count: 1, vms: 65000}"},
-	{name: "1024_subnets_per_network", topology: "switches: 4, racks: 16, segments: 2048, vms: 20000", prepare: createLargestNetworks},
-	{name: "16384_prefix_slots_per_rack", topology: "switches: 4, racks: 4, segments: 2, vms: 100, segments_per_network: [2, 2]", prepare: declareMostPrefixes},
+	{name: "reference_table", topology: "switches: 12, racks: 48, links_per_rack: [1, 1], segments: 9000, vms: 1800000, segment_size_zipf: 0.8"},
+	{name: "largest_tenant_segment", topology: "switches: 24, racks: 24, links_per_rack: [1, 1], segments: 1, vms: 1500000"},
+	{name: "largest_tenant_segment_on_demand", topology: "switches: 24, racks: 24, links_per_rack: [1, 1], segments: 1, vms: 1500000, import: on_demand"},
+	{name: "100000_tenant_segments", topology: "switches: 4, racks: 16, links_per_rack: [2, 2], segments: 100000, vms: 200000, import: all"},
+	{name: "65536_addresses_per_rack", topology: "switches: 4, racks: 4, links_per_rack: [2, 2], segments: 4, vms: 70000, large_racks: {count: 1, vms: 65000}"},
+	{name: "1024_subnets_per_network", topology: "switches: 4, racks: 16, links_per_rack: [2, 2], segments: 2048, vms: 20000", prepare: createLargestNetworks},
+	{name: "16384_prefix_slots_per_rack", topology: "switches: 4, racks: 4, links_per_rack: [2, 2], segments: 2, vms: 100, segments_per_network: [2, 2]", prepare: declareMostPrefixes},
 }
 
 // createLargestNetworks puts every tenant segment into a network of vrf.MaxSubnets, each with vrf.MaxGateways.
@@ -225,7 +225,7 @@ func BenchmarkLongestStep(b *testing.B) {
 				load += ", routed_unicast: 0.5"
 			}
 			source, err := scenario.Parse(limit.name, fmt.Appendf(nil, `
-topology: {sites: 2, reflectors_per_site: 1, links_per_rack: [2, 2], unmanaged_vms: 0.5, tombstone_retention: 4s, %s}
+topology: {sites: 2, reflectors_per_site: 1, unmanaged_vms: 0.5, tombstone_retention: 4s, %s}
 load: {%s}
 faults: %s`, limit.topology, load, limitFaults))
 			if err != nil {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
@@ -59,6 +58,7 @@ type feedMask uint64
 
 // Client is a switch's replica.
 type Client struct {
+	backlog   clientBacklog
 	config    ClientConfig
 	host      ClientHost
 	feeds     []*Feed
@@ -169,7 +169,7 @@ func (c *Client) IsComplete() bool {
 			synchronized |= f.bit
 		}
 	}
-	isComplete := (c.joiningCount == 0 || !c.hasBeenComplete) && c.isCovered(synchronized)
+	isComplete := (c.hasBeenComplete && c.joiningCount == 0 || !c.hasBeenComplete && !c.HasBacklog()) && c.isCovered(synchronized)
 	if isComplete && !c.hasBeenComplete {
 		c.hasBeenComplete, c.isReviewDue = true, true
 		for _, f := range c.feeds {
@@ -225,7 +225,23 @@ func (c *Client) AddFeed(now fabric.Instant, id fabric.RouterID) *Feed {
 }
 
 func (c *Client) listSortedImports() []*Import {
-	return slices.SortedFunc(c.host.ListImports(), func(left, right *Import) int { return cmp.Compare(left.VNI(), right.VNI()) })
+	return sortImports(slices.Collect(c.host.ListImports()), 1)
+}
+
+// sortImports orders imports by their VNI times multiplier. It reads each once, because a comparison would cost two cache misses.
+func sortImports(imports []*Import, multiplier fabric.VNI) []*Import {
+	if len(imports) < 2 {
+		return imports
+	}
+	keys, unsorted := make([]uint64, len(imports)), slices.Clone(imports)
+	for index, imported := range imports {
+		keys[index] = uint64(imported.VNI()*multiplier)<<32 | uint64(index)
+	}
+	slices.Sort(keys)
+	for index, key := range keys {
+		imports[index] = unsorted[uint32(key)]
+	}
+	return imports
 }
 
 // GetWatermark returns the highest collection watermark that any reflector has stated.
@@ -252,8 +268,7 @@ func (c *Client) mergeWatermark(watermark fabric.Timestamp) {
 			behind = append(behind, imported)
 		}
 	}
-	slices.SortFunc(behind, func(left, right *Import) int { return cmp.Compare(left.VNI(), right.VNI()) })
-	for _, imported := range behind {
+	for _, imported := range sortImports(behind, 1) {
 		// Only the answer to a request has the old records as unverified records, and a pending one may be the only copy.
 		c.revokeConfirmations(imported, ^feedMask(0))
 		c.startStaging(imported)
@@ -268,9 +283,12 @@ func (c *Client) HasTombstonesDue() bool {
 // CollectTombstones runs one step of deleting the tombstones below the watermark.
 func (c *Client) CollectTombstones() {
 	listVNIs := func() (vnis []fabric.VNI) {
-		for _, imported := range c.listSortedImports() {
-			vnis = append(vnis, imported.VNI())
+		for imported := range c.host.ListImports() {
+			if getScanCost(&imported.Segment) > 0 {
+				vnis = append(vnis, imported.VNI())
+			}
 		}
+		slices.Sort(vnis)
 		return vnis
 	}
 	c.collection.advance(c.watermark, c.config.Parameters.CollectionBudget, listVNIs, func(vni fabric.VNI) int {
@@ -300,3 +318,12 @@ func (c *Client) collectSegment(vni fabric.VNI, watermark fabric.Timestamp) (cos
 }
 
 func (c *Client) getIncarnation() wire.Incarnation { return wire.Incarnation(c.config.Seed<<16 | 1) }
+
+// importBudget bounds the imports that one step of the loop reviews, or requests from a peer.
+const importBudget = 1 << 12
+
+// clientBacklog tells which queues the last Advance has not emptied.
+type clientBacklog struct{ hasLookups, hasReviews, hasRepairs bool }
+
+// HasBacklog reports whether the next Advance is due at once.
+func (c *Client) HasBacklog() bool { return c.backlog != clientBacklog{} }

@@ -68,8 +68,8 @@ func (left *leftTables) getUnion(vni fabric.VNI, current *Table) *Table {
 
 // mergeTable merges every record of source into target.
 func mergeTable(target, source *table.Segment) {
-	for _, record := range listAddresses(source, func(*fabric.Address) bool { return true }) {
-		target.Merge(&record)
+	for record := range source.All() {
+		target.Merge(record)
 	}
 	for _, binding := range source.Bindings.List() {
 		target.MergeBinding(&binding)

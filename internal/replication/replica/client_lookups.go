@@ -15,6 +15,8 @@ const (
 	maxPendingLookups = 1 << 12
 	// Beyond maxAbsentCount, an import forgets its resolved MACs without a record, or its resolved IPs beyond one per record.
 	maxAbsentCount = 1 << 14
+	// One Advance asks for or resolves at most lookupBudget keys. A partial answer has every address of the switch's racks.
+	lookupBudget = 1 << 11
 )
 
 // lookupKey is an IP unless that is zero, and else a MAC.
@@ -247,7 +249,7 @@ func (lookups *feedLookups) repeatKeys(imported *Import) {
 func (c *Client) advanceLookups(now fabric.Instant) {
 	set := &c.lookups
 	if len(set.imports) == 0 {
-		set.queue = nil
+		set.queue, c.backlog.hasLookups = nil, false
 		return
 	}
 	for _, imported := range set.imports {
@@ -255,9 +257,11 @@ func (c *Client) advanceLookups(now fabric.Instant) {
 			c.dropInherited(now, imported)
 		}
 	}
-	for len(set.queue) > 0 {
-		queue, preferred := set.queue, c.rankFeeds().preferred
-		set.queue = nil
+	for budget := lookupBudget; len(set.queue) > 0 && budget > 0; {
+		queue, preferred := set.queue[:min(len(set.queue), budget)], c.rankFeeds().preferred
+		if set.queue, budget = set.queue[len(queue):], budget-len(queue); len(set.queue) == 0 {
+			set.queue = nil
+		}
 		var resumed []*Import
 		for _, l := range queue {
 			imported := l.imported
@@ -278,6 +282,7 @@ func (c *Client) advanceLookups(now fabric.Instant) {
 			c.config.Partial.ResumeLookups(now, imported)
 		}
 	}
+	c.backlog.hasLookups = len(set.queue) > 0
 }
 
 // reviewLookups follows a change of the feeds.

@@ -127,7 +127,8 @@ func (imported *Import) listKeys() wire.Keys {
 	partial := imported.partial
 	keys := wire.Keys{VNI: imported.VNI(), MACs: slices.AppendSeq(slices.Collect(maps.Keys(partial.absent)), maps.Keys(partial.removed))}
 	slices.Sort(keys.MACs)
-	for _, record := range listAddresses(&imported.Segment, func(*fabric.Address) bool { return true }) {
+	keys.MACs = slices.Grow(keys.MACs, imported.CountRecords())
+	for record := range imported.All() {
 		keys.MACs = append(keys.MACs, record.MAC)
 	}
 	for ip, isResolved := range partial.ips {

@@ -60,3 +60,19 @@ func TestMissedLookupsKeepTheEvidenceOfADeletion(t *testing.T) {
 		t.Errorf("the table follows %d MACs, expected %v and at most %d others", len(macs), deleted.MAC, maxAbsentCount)
 	}
 }
+
+func TestOneAdvanceHandlesABoundedNumberOfLookups(t *testing.T) {
+	imported := &Import{isComplete: true}
+	imported.Segment = table.NewSegment(testVNI)
+	client := &Client{config: ClientConfig{Partial: passivePartialHost{}}}
+	client.makePartial(testStart, imported)
+	imported.partial.hasInherited = false
+	for index := range 3 * lookupBudget {
+		client.LookUpAddress(imported, 2*fabric.MAC(index+1))
+	}
+	for expected := 2 * lookupBudget; expected >= 0; expected -= lookupBudget {
+		if client.advanceLookups(testStart); len(client.lookups.queue) != expected || client.HasBacklog() != (expected > 0) {
+			t.Fatalf("%d lookups are queued with HasBacklog %t, expected %d", len(client.lookups.queue), client.HasBacklog(), expected)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -98,23 +97,29 @@ func (c *Client) Advance(now fabric.Instant) {
 	if c.isReviewDue {
 		c.reviewLookups()
 	}
+	if c.backlog.hasRepairs {
+		c.releaseRepairs()
+	}
 	c.startFills()
 	c.reviewStaged(now)
 	c.advanceLookups(now)
 }
 
 func (c *Client) reviewStaged(now fabric.Instant) {
-	reviewed := c.changed
-	if c.isReviewDue || c.reviewAt != 0 && now >= c.reviewAt {
+	reviewed, isContinued := c.changed, c.backlog.hasReviews
+	if !isContinued && (c.isReviewDue || c.reviewAt != 0 && now >= c.reviewAt) {
 		reviewed, c.isReviewDue, c.unasked, c.reviewAt = slices.Clone(c.staged), false, nil, 0
 	}
-	if c.changed = nil; len(reviewed) == 0 {
+	if c.changed, c.backlog.hasReviews = nil, len(reviewed) > importBudget; len(reviewed) == 0 {
 		return
 	}
 	choice := c.rankFeeds()
-	if choice.isStarting && len(reviewed) > c.config.Parameters.JoinWindow {
+	if choice.isStarting && !isContinued && len(reviewed) > c.config.Parameters.JoinWindow {
 		// Neighboring VNIs may have similar sizes, and would make one window most of the table.
-		slices.SortFunc(reviewed, func(left, right *Import) int { return cmp.Compare(left.VNI()*0x9e3779b1, right.VNI()*0x9e3779b1) })
+		sortImports(reviewed, 0x9e3779b1)
+	}
+	if c.backlog.hasReviews {
+		reviewed, c.changed = reviewed[:importBudget], reviewed[importBudget:]
 	}
 	for _, imported := range reviewed {
 		st := imported.staging

@@ -60,13 +60,15 @@ func (c *Client) requestRepair(f *Feed, vni fabric.VNI) {
 	}
 }
 
-// releaseRepairs follows the end of the joins that a start waits for.
+// releaseRepairs follows the end of the joins that a start waits for. Advance continues it.
 func (c *Client) releaseRepairs() {
+	budget := importBudget
 	for _, f := range c.feeds {
-		for ; len(f.deferredRepairs) > 0; f.deferredRepairs = f.deferredRepairs[1:] {
+		for ; len(f.deferredRepairs) > 0 && budget > 0; f.deferredRepairs, budget = f.deferredRepairs[1:], budget-1 {
 			f.addRequest(f.deferredRepairs[0], repairRequest)
 		}
 	}
+	c.backlog.hasRepairs = budget == 0
 }
 
 // HasCaughtUp is IsSynchronized for the imports that the switch had at the first call after the reflector became complete.
@@ -83,9 +85,11 @@ func (f *Feed) HasCaughtUp() bool {
 		if slices.ContainsFunc(c.staged, func(imported *Import) bool { return !imported.isComplete && imported.joinSerial < f.catchUpEnd }) {
 			return false
 		}
-		c.releaseRepairs()
+		if !c.backlog.hasRepairs {
+			c.releaseRepairs()
+		}
 	}
-	return !f.hasMissedKeys() && !f.hasPullsBefore(f.catchUpEnd)
+	return !c.backlog.hasRepairs && !f.hasMissedKeys() && !f.hasPullsBefore(f.catchUpEnd)
 }
 
 // hasPullsBefore reports whether an import with a lower joinSerial than end has a pull that is no fill.

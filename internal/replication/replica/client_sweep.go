@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -35,9 +34,13 @@ func (c *Client) recordClaim(now fabric.Instant, imported *Import, claimedAt fab
 
 // listAddresses returns the records of s for which isSelected is true.
 func listAddresses(s *table.Segment, isSelected func(*fabric.Address) bool) []fabric.Address {
-	var everything table.Difference
-	records, _ := everything.AppendNext(s, nil, math.MaxInt)
-	return slices.DeleteFunc(records, func(record fabric.Address) bool { return !isSelected(&record) })
+	var records []fabric.Address
+	for record := range s.All() {
+		if isSelected(record) {
+			records = append(records, *record)
+		}
+	}
+	return records
 }
 
 // listLacking returns the old records of imported that its staged copy lacks.
@@ -151,13 +154,19 @@ func (c *Client) finishSweep(now fabric.Instant, imported *Import) {
 func (c *Client) replaceHiddenAddresses(now fabric.Instant, imported *Import) {
 	staged := &imported.staging.table
 	c.replaceAddresses(now, imported, listAddresses(&imported.Segment, func(record *fabric.Address) bool {
+		if !record.IsCollectable(c.watermark) {
+			return false
+		}
 		current, _ := staged.Get(record.MAC)
-		return record.IsCollectable(c.watermark) && current.Location() != fabric.NoRack && record.Supersedes(&current)
+		return current.Location() != fabric.NoRack && record.Supersedes(&current)
 	}))
 }
 
 // replaceAddresses replaces records by those that the staged copy has of their addresses, if any.
 func (c *Client) replaceAddresses(now fabric.Instant, imported *Import, records []fabric.Address) {
+	if len(records) == 0 {
+		return
+	}
 	isRemoved := make(map[fabric.MAC]bool, len(records))
 	for index := range records {
 		isRemoved[records[index].MAC] = true

@@ -124,7 +124,7 @@ func (l *link) addRequest(vni fabric.VNI, kind requestKind) {
 	}
 }
 
-// sendRequests sends those that are ready, until their cost reaches credit, and returns that cost.
+// sendRequests sends those that are ready, until their cost reaches credit or their number importBudget, and returns that cost.
 func (l *link) sendRequests(credit int) (cost int) {
 	var batch requestBatch
 	for _, vni := range l.urgentQueue {
@@ -132,7 +132,7 @@ func (l *link) sendRequests(credit int) (cost int) {
 	}
 	// A short Subscribe overtakes the peer's other work.
 	l.sendBatch(&batch)
-	for l.urgentQueue = nil; len(l.queue) > 0 && cost < credit; l.queue = l.queue[1:] {
+	for l.urgentQueue = nil; len(l.queue) > 0 && cost < credit && len(batch.subscriptions) < importBudget; l.queue = l.queue[1:] {
 		cost += l.appendRequest(&batch, l.queue[0])
 	}
 	if l.sendBatch(&batch); len(l.queue) == 0 {

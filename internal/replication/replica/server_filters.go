@@ -17,6 +17,9 @@ const maxFilterSize = 1 << 20
 // The bounds of filteredKeys.cells, which takes up to 16 MB.
 const minCellCount, maxCellCount = 1 << 6, 1 << 22
 
+// maxRehashedCount bounds the keys that one step moves to larger cells.
+const maxRehashedCount = 1 << 16
+
 // keyHash stands for a MAC or an IPv4 address of one tenant segment. A collision costs one needless change.
 type keyHash uint32
 
@@ -73,9 +76,13 @@ func (keys *filteredKeys) remove(key keyHash) {
 	keys.keyCount--
 }
 
-// grow replaces the cells by four times as many, with the keys of the filters of peers.
+// grow replaces the cells by four times as many, or finally by maxCellCount, with the keys of the filters of peers.
 func (keys *filteredKeys) grow(peers []*Peer) {
-	*keys = filteredKeys{cells: make([]keyHolders, max(minCellCount, 4*len(keys.cells)))}
+	cellCount := max(minCellCount, 4*len(keys.cells))
+	if cellCount > maxRehashedCount {
+		cellCount = maxCellCount
+	}
+	*keys = filteredKeys{cells: make([]keyHolders, cellCount)}
 	for _, p := range peers {
 		for filter := range p.partial.filters.Values() {
 			for key := range filter.keys {

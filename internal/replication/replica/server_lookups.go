@@ -171,6 +171,9 @@ func (partial *partialSession) needsPartialAnswer(request *transfer, isJoin bool
 	return segment != nil && segment.CountRecords() > int(partial.policy.Threshold)
 }
 
+// rackIndexBudget is the number of records that one step adds to the index of the first partial answer. Eight cost as much as one that is sent.
+const rackIndexBudget = 1 << 15
+
 // sendPartialAnswers answers those of the requests at the front of queue that need a partial answer, and returns their cost.
 // If that is zero, one chunk reaches none.
 func (partial *partialSession) sendPartialAnswers(queue *[]transfer) (cost int) {
@@ -180,6 +183,9 @@ func (partial *partialSession) sendPartialAnswers(queue *[]transfer) (cost int) 
 	isJoin := queue != &partial.peer.transfers[repairPriority]
 	for index := 0; index < min(len(*queue), chunkSize/segmentCost+1) && cost < chunkSize; {
 		if request := &(*queue)[index]; partial.needsPartialAnswer(request, isJoin) {
+			if segment := partial.peer.server.GetTable(request.vni); segment != nil && !segment.ContinueRackIndex(rackIndexBudget) {
+				return cost + max(chunkSize, rackIndexBudget/8)
+			}
 			cost += partial.sendPartialAnswer(request)
 			copy((*queue)[1:], (*queue)[:index])
 			(*queue)[0], *queue = transfer{}, (*queue)[1:]
@@ -206,11 +212,8 @@ func (partial *partialSession) sendPartialAnswer(request *transfer) (cost int) {
 	for _, rack := range p.Racks.List() {
 		local = segment.AppendAtRack(local, rack)
 	}
-	selected := Table{Segment: table.NewSegment(request.vni)}
 	found := findRecords(&segment.Segment, &keys, local)
-	for _, record := range slices.Concat(found.addresses, found.owners) {
-		selected.Merge(&record)
-	}
+	selected := Table{Segment: table.BuildSegment(request.vni, found.addresses, found.owners)}
 	for _, record := range found.bindings {
 		selected.MergeBinding(&record)
 	}

@@ -1,12 +1,13 @@
 package table
 
 import (
+	"math"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
 )
 
-// rackIndex answers a lookup by rack without a scan. The first such lookup builds it. It holds
+// rackIndex answers a lookup by rack without a scan. The first such lookup, or ContinueRackIndex, builds it. It holds
 // hashes of MACs, among them former ones, so a lookup checks its results against the table.
 type rackIndex struct {
 	racks Index[fabric.RackID, rackRecords]
@@ -14,6 +15,8 @@ type rackIndex struct {
 	overgrown, vacated []fabric.RackID
 	// hosting caches ListHostingRacks.
 	hosting []fabric.RackID
+	// builtUntil is the first hash that the index does not cover yet, or hashLimit.
+	builtUntil uint64
 }
 
 type rackRecords struct {
@@ -23,6 +26,9 @@ type rackRecords struct {
 }
 
 func (index *rackIndex) account(e *entry, sign int32) {
+	if e.getHash() >= index.builtUntil {
+		return
+	}
 	rack := fabric.RackID(e.location & rackMask)
 	records := index.racks.Get(rack)
 	if records == nil {
@@ -45,15 +51,24 @@ func (index *rackIndex) account(e *entry, sign int32) {
 	}
 }
 
-func (s *Segment) getRackIndex() *rackIndex {
+// ContinueRackIndex adds about budget records to the index, and reports whether it is complete. A lookup by rack would otherwise build the rest.
+func (s *Segment) ContinueRackIndex(budget int) (isComplete bool) {
 	if s.byRack == nil {
 		s.byRack = new(rackIndex)
-		for _, b := range s.buckets {
-			for index := range b.entries {
-				s.byRack.account(&b.entries[index], 1)
-			}
+	}
+	for index := s.byRack; index.builtUntil < hashLimit && budget > 0; {
+		end := s.getBucketEnd(index.builtUntil)
+		entries := s.getEntries(index.builtUntil, end)
+		index.builtUntil, budget = end, budget-len(entries)
+		for position := range entries {
+			index.account(&entries[position], 1)
 		}
 	}
+	return s.byRack.builtUntil == hashLimit
+}
+
+func (s *Segment) getRackIndex() *rackIndex {
+	s.ContinueRackIndex(math.MaxInt)
 	return s.byRack
 }
 
@@ -110,7 +125,7 @@ func (s *Segment) ListHostingRacks() []fabric.RackID {
 
 // MayBeAloneInRack reports whether record, which the table has, is live, and no index shows another live address in its rack.
 func (s *Segment) MayBeAloneInRack(record *fabric.Address) bool {
-	return !record.IsWithdrawn() && (s.byRack == nil || s.byRack.racks.Get(record.Rack).liveCount == 1)
+	return !record.IsWithdrawn() && (s.byRack == nil || s.byRack.builtUntil < hashLimit || s.byRack.racks.Get(record.Rack).liveCount == 1)
 }
 
 // TakeVacatedRacks returns, in ascending order, the racks without a live address that have had one since the last call.

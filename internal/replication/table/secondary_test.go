@@ -59,3 +59,26 @@ func TestSecondaryIndexesEqualAScan(t *testing.T) {
 		t.Error("no rack was vacated")
 	}
 }
+
+func TestRackIndexFollowsChangesDuringItsBuild(t *testing.T) {
+	const macCount, rackCount, budget = 20_000, 8, 1000
+	random, s, sequence := rand.New(rand.NewPCG(3, 4)), NewSegment(1), fabric.Sequence(0)
+	mergeRecords := func(count int) {
+		for range count {
+			sequence++
+			s.Merge(&fabric.Address{Key: fabric.Key{VNI: 1, MAC: fabric.MAC(random.IntN(macCount))}, Sequence: sequence, Rack: fabric.RackID(1 + random.IntN(rackCount))})
+		}
+	}
+	mergeRecords(macCount / 2)
+	stepCount := 0
+	for ; !s.ContinueRackIndex(budget); stepCount++ {
+		mergeRecords(3 * budget)
+	}
+	for rack := fabric.RackID(1); rack <= rackCount; rack++ {
+		var racks RackSet
+		racks.Add(rack)
+		if actual, expected := s.AppendAtRack(nil, rack), s.AppendAtRacks(nil, &racks); !slices.Equal(actual, expected) || stepCount < 10 {
+			t.Fatalf("after %d steps rack %d has %d records, expected %d after at least 10", stepCount, rack, len(actual), len(expected))
+		}
+	}
+}

@@ -7,6 +7,7 @@
 package table
 
 import (
+	"iter"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -359,6 +360,13 @@ func (s *Segment) VisitIPs(visit func(mac fabric.MAC, ip fabric.IPv4)) {
 				visit(e.getMAC(), fabric.IPv4(e.value))
 			}
 		}
+	}
+}
+
+// All yields every record, tombstones included, in hash order. The loop must neither keep the pointer nor change the table.
+func (s *Segment) All() iter.Seq[*fabric.Address] {
+	return func(yield func(*fabric.Address) bool) {
+		s.ContainsFunc(func(address *fabric.Address) bool { return !yield(address) })
 	}
 }
 
