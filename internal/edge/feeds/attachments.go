@@ -52,8 +52,11 @@ func (s *Set) sendAttachments(f *feed) {
 	f.connection.Send(&wire.Attachments{Records: s.links.ListAnnounced()})
 }
 
+// requestAttachments omits the request at the first Status if a serving reflector has answered the one that opened the session.
 func (s *Set) requestAttachments(f *feed) {
-	f.connection.Send(&wire.AttachmentRequest{Digests: s.paths.GetDigests()})
+	if f.stage != stageOpening || !f.staleLinks.hasBegunComparison() {
+		f.connection.Send(&wire.AttachmentRequest{Digests: s.paths.GetDigests()})
+	}
 }
 
 // uploadOrphanedAttachments restores what no disk holds, and no node may write again: the links of a VTEP that has left the

@@ -30,6 +30,8 @@ func (stale *staleLinks) beginComparison(links []paths.LinkID) {
 	}
 }
 
+func (stale *staleLinks) hasBegunComparison() bool { return stale.heardSince != nil }
+
 // recordAttachments follows records from the reflector.
 func (stale *staleLinks) recordAttachments(records []fabric.Attachment) {
 	for index := 0; index < len(records) && len(stale.heardSince) > 0; index++ {

@@ -58,6 +58,28 @@ type streamTable struct {
 	lastID              node.ConnectionID
 	// queued lists, in a deterministic order, the streams that may have events.
 	queued []*stream
+	// freeBuffers holds the storage of transmitted copies, which has freeSize bytes.
+	freeBuffers [][]byte
+	freeSize    int
+}
+
+// The bounds of one element of streamTable.freeBuffers, and of all.
+const maxFreeBufferSize, maxFreeSize = 64 << 10, 2 << 20
+
+func (table *streamTable) copyData(data []byte) []byte {
+	last := len(table.freeBuffers) - 1
+	if last < 0 {
+		return slices.Clone(data)
+	}
+	buffer := table.freeBuffers[last]
+	table.freeBuffers, table.freeSize = slices.Delete(table.freeBuffers, last, last+1), table.freeSize-cap(buffer)
+	return append(buffer[:0], data...)
+}
+
+func (table *streamTable) recycleData(data []byte) {
+	if size := cap(data); size <= maxFreeBufferSize && table.freeSize+size <= maxFreeSize {
+		table.freeBuffers, table.freeSize = append(table.freeBuffers, data), table.freeSize+size
+	}
 }
 
 func (table *streamTable) addStream(remote fabric.Endpoint, peer *Node) *stream {
@@ -183,7 +205,7 @@ func (emulator *Emulator) sendEvent(id node.ConnectionID, event streamEvent) {
 			connection.outbound[last].data = append(connection.outbound[last].data, event.data...)
 			return
 		}
-		event.data = slices.Clone(event.data)
+		event.data = emulator.streams.copyData(event.data)
 	}
 	connection.outbound = append(connection.outbound, event)
 	emulator.streams.markQueued(connection)
@@ -287,7 +309,9 @@ func (emulator *Emulator) releaseOutbound(now fabric.Instant, connection *stream
 			deadline = roundDeadline(event.due, streamGranularity)
 			break
 		}
-		emulator.transmitEvent(connection, *event)
+		if emulator.transmitEvent(connection, *event); event.kind == copiedDataEvent {
+			emulator.streams.recycleData(event.data)
+		}
 		connection.outboundSize -= len(event.data)
 		releasedCount++
 	}
