@@ -30,6 +30,27 @@ A Lookup no longer flushes the stream. Its answer is the current record, which n
 | records fed; Selections; copies, at the healed reflector | 2,640,000; 18,700; 146,000 | 430,000; 2,700; 57,000 |
 | its time per Lookup | 9.8 µs | 5.1 µs |
 
+## The mesh
+
+With 3 reflectors the mesh's share is small, but it grows with their number. In a simulator that charges CPU time, one of 32 sites was cut off for 6 s at 5,000 changes a second, so it had missed 29,000.
+Each of 31 peers replayed all of them, and the healed reflector relayed what the first had sent to each of the others. A replay had no numbers, so no receipt could cover it.
+
+| records at the healed reflector, one run each | from the mesh | to the mesh | copies from switches |
+|---|---|---|---|
+| before | 877,000 | 840,000 | 28,000 |
+| relays keep their numbers, a session opens with Receipts, and a flushed peer's count as one's own | 277,000 | 439,000 | 28,000 |
+| a returning switch's marker waits for the mesh | 248,000 | 293,000 | 21,000 |
+| so do its copy epoch, and the requests to all switches | 269,000 | 254,000 | under 10,000 |
+| a reflector's replay of its own changes has numbers too | 246,000 | 43,000 | under 10,000 |
+
+A switch's copy that arrives before the mesh's replay counts as the reflector's own change, which it owes to all. Deferring only the marker was a wrong guess: most copies answered offers, which a switch makes for each
+import whose pending changes have overflowed during the absence. What remains are the 7 peers of the same region, which all reconnect before the first has been flushed. The receiver drops their repeats by number, once it can.
+Asking one peer at a time would remove those, but one slow peer would then delay the others.
+
+**Costs.** A relay has 8 bytes more. While a reflector answers probes but its session does not work, changes that only a switch can carry across wait up to 900 ms longer, once per return. A first bound of 400 ms ended before a handshake at 150 ms of round trip.
+
+A returning switch also compared attachments twice, and each request sorted all of them again, because each returning switch changes some. It now asks once, and a change updates the list in place.
+
 ## The fills of a starting switch
 
 A restarted switch's links have the lowest rank until its fills end, and those had 200,000 records a second. So it forwarded after 2.1 s in the reference fabric, where 0.3 took 0.55 s.

@@ -280,10 +280,15 @@
   new: "stream.index, stream.eagerIndex = s.log.count, s.log.count"
   explore: TestSmall/overflow
 - name: receipt-covers-later-changes
-  file: internal/replication/replica/server_relays.go
-  old: " && entry.serial.number < receipt.End"
+  file: internal/replication/replica/server_serials.go
+  old: " && number.number < receipt.End"
   new: ""
   explore: TestSmall/receipts
+- name: unflushed-reflector-passes-on-its-receipts
+  file: internal/replication/replica/server_relays.go
+  old: "if !other.source.IsFlushed() {"
+  new: "if false {"
+  test: internal/reflector TestOnlyAFlushedReflectorPassesOnItsOpeningReceipts
 - name: unlogged-change-is-not-offered
   file: internal/replication/replica/server_bursts.go
   old: "u.count++; !isBulk"

@@ -111,16 +111,16 @@ func TestReceiptStartsAgainAfterAGapInTheNumbers(t *testing.T) {
 
 func TestOwnChangesAreNumberedWithoutTheRelays(t *testing.T) {
 	f := newRelayFixture()
-	var numberings []wire.Numbering
+	var numberings [][2]uint64
 	f.target.OnMessage = func(message wire.Message) {
-		if numbering, isNumbering := message.(*wire.Numbering); isNumbering {
-			numberings = append(numberings, *numbering)
+		if numbering, isNumbering := message.(*wire.Numbering); isNumbering && len(numbering.Relayed) == 0 {
+			numberings = append(numberings, [2]uint64{numbering.First, uint64(numbering.Count)})
 		}
 	}
 	f.send(f.first, newUpdate(f.changes[:2]...))
 	f.sendNumbered(firstNumber, f.changes[2:5])
 	f.send(f.first, newUpdate(f.changes[5]))
-	if expected := []wire.Numbering{{First: 0, Count: 2}, {First: 2, Count: 1}}; !slices.Equal(numberings, expected) {
+	if expected := [][2]uint64{{0, 2}, {2, 1}}; !slices.Equal(numberings, expected) {
 		t.Errorf("the numberings are %v, expected %v", numberings, expected)
 	}
 }
@@ -153,6 +153,102 @@ func TestReceiptOutlastsAnAnswerWithoutItsRange(t *testing.T) {
 	}
 	if f.sendNumbered(firstNumber+uint64(len(f.changes)), f.changes); len(f.target.Addresses) > 0 {
 		t.Errorf("%d changes were relayed, expected none", len(f.target.Addresses))
+	}
+}
+
+// healFixture is a reflector that has no session with the origin of the changes that relayer sends.
+type healFixture struct {
+	*fixture
+	relayer *peeringtest.Peer
+	changes []fabric.Address
+}
+
+var absentOrigin = peeringtest.NewIdentity(200)
+
+func newOriginReceipts(end uint64) *wire.Receipts {
+	return &wire.Receipts{Ranges: []wire.Receipt{{Reflector: absentOrigin.RouterID, Incarnation: 7, End: end}}}
+}
+
+func newHealFixture() *healFixture {
+	f := &healFixture{fixture: newFixtureWithMesh([]config.Peer{meshPeer, stranger, absentOrigin})}
+	f.relayer = f.OpenSession(meshPeer, wire.RoleReflector)
+	f.relayer.IgnoresMarkers = true
+	f.send(f.relayer, newOriginReceipts(firstNumber), peeringtest.NewIntroduction())
+	for index := range 2 * f.reflector.parameters.MaxUnaskedRelayCount {
+		f.changes = append(f.changes, newAddress(1, index, 1, 1))
+	}
+	return f
+}
+
+func (f *healFixture) relayChanges() {
+	numbering := wire.Numbering{Origins: []wire.NumberingOrigin{{Reflector: absentOrigin.RouterID, Incarnation: 7}}}
+	for index := range f.changes {
+		numbering.Relayed = append(numbering.Relayed, wire.RelayedNumber{Number: firstNumber + uint64(index)})
+	}
+	f.send(f.relayer, &numbering, newUpdate(f.changes...))
+}
+
+func TestReplayOmitsTheRelaysThatTheOpeningReceiptsCover(t *testing.T) {
+	f := newHealFixture()
+	f.relayChanges()
+	target := f.OpenSession(stranger, wire.RoleReflector)
+	var numbers []wire.RelayedNumber
+	target.OnMessage = func(message wire.Message) {
+		if numbering, isNumbering := message.(*wire.Numbering); isNumbering {
+			numbers = append(numbers, numbering.Relayed...)
+		}
+	}
+	last := len(f.changes) - 1
+	f.send(target, newOriginReceipts(firstNumber+uint64(last)), peeringtest.NewIntroduction())
+	if !slices.Equal(target.Addresses, f.changes[last:]) || !slices.Equal(numbers, []wire.RelayedNumber{{Number: firstNumber + uint64(last)}}) {
+		t.Errorf("the replay has %d changes with the numbers %v, expected only the last of %d", len(target.Addresses), numbers, len(f.changes))
+	}
+}
+
+func TestReplayNumbersOwnChanges(t *testing.T) {
+	f := newRelayFixture()
+	f.send(f.first, newUpdate(f.changes[:2]...))
+	f.changes[0].Sequence++
+	f.send(f.first, newUpdate(f.changes[0]))
+	f.Disconnect(f.target)
+	f.RunFor(time.Second)
+	target := f.OpenConnection(stranger, wire.RoleReflector)
+	var numbers []wire.RelayedNumber
+	target.OnMessage = func(message wire.Message) {
+		switch message := message.(type) {
+		case *wire.Introduction:
+			target.Send(&wire.Introduction{Incarnation: 1, Cursor: wire.Cursor{Incarnation: message.Incarnation, OfferedCount: 1}})
+		case *wire.Numbering:
+			if len(message.Origins) == 1 && message.Origins[0].Reflector == self.RouterID {
+				numbers = append(numbers, message.Relayed...)
+			}
+		}
+	}
+	if f.RunFor(200 * time.Millisecond); !slices.Equal(numbers, []wire.RelayedNumber{{Number: 1}, {Number: 2}}) {
+		t.Errorf("the replay has the numbers %v, expected 1 and 2", numbers)
+	}
+}
+
+func TestOnlyAFlushedReflectorPassesOnItsOpeningReceipts(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		f := newHealFixture()
+		// The relayer may have merged these after its answer.
+		if f.send(f.relayer, newOriginReceipts(2*firstNumber)); isFlushed {
+			f.relayer.AcknowledgeMarkers()
+			f.send(f.relayer)
+		}
+		var ranges, expected []wire.Receipt
+		f.OpenConnection(stranger, wire.RoleReflector).OnMessage = func(message wire.Message) {
+			if receipts, isReceipts := message.(*wire.Receipts); isReceipts {
+				ranges = append(ranges, receipts.Ranges...)
+			}
+		}
+		if f.RunFor(100 * time.Millisecond); isFlushed {
+			expected = newOriginReceipts(firstNumber).Ranges
+		}
+		if !slices.Equal(ranges, expected) {
+			t.Errorf("with isFlushed = %t the opening receipts are %v, expected %v", isFlushed, ranges, expected)
+		}
 	}
 }
 

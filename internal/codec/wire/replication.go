@@ -203,7 +203,7 @@ func appendReplication(output writer, message Message) writer {
 		output = output.begin(subtypeReadiness).putBool(message.IsComplete).putBool(message.IsProvisional).putInteger(uint64(message.CopyEpoch), 4)
 		output, _ = putList(output, message.Unreached, MaxListLength)
 	case *Numbering:
-		output = output.begin(subtypeNumbering).putInteger(message.First, 8).putInteger(uint64(message.Count), 4)
+		output = output.begin(subtypeNumbering).putNumbering(message)
 	case *ReceiptRequest:
 		output = output.begin(subtypeReceiptRequest)
 	case *Receipts:
@@ -301,8 +301,7 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 		readiness.Unreached = readList(input, readiness.Unreached, isValidRouterID)
 		return readiness
 	case subtypeNumbering:
-		storage.numbering = Numbering{First: input.readInteger(8), Count: uint32(input.readInteger(4))}
-		return &storage.numbering
+		return input.readNumbering(&storage.numbering)
 	case subtypeReceiptRequest:
 		return &ReceiptRequest{}
 	case subtypeReceipts:

@@ -50,6 +50,8 @@ type Source struct {
 	flushDueAt fabric.Instant
 	// isMarkerRequested follows RequestMarker, until the session ends.
 	isMarkerRequested bool
+	// areCopiesDeferred is from the last Advance.
+	areCopiesDeferred bool
 	// markers holds those of this session that have not taken effect.
 	markers []*marker
 }

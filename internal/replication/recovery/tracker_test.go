@@ -95,6 +95,38 @@ func (f *fixture) expectCompletion(t *testing.T, elapsed time.Duration) {
 	}
 }
 
+func TestReturningSwitchIsAskedAfterTheReturningReflectors(t *testing.T) {
+	for name, test := range map[string]struct {
+		doesMeshReturn, isReplayBlocked, hasRestarted bool
+		expectedDelay                                 time.Duration
+	}{
+		"the mesh returns too": {doesMeshReturn: true, expectedDelay: 3 * stepDuration},
+		"its replay is late":   {doesMeshReturn: true, isReplayBlocked: true, expectedDelay: stepDuration + replayTimeout},
+		"it stays partitioned": {expectedDelay: contactDelay},
+		"a round is open":      {hasRestarted: true, expectedDelay: stepDuration},
+	} {
+		f := newFixture()
+		f.connect(f.first, f.second, f.third, f.edge)
+		f.runUntil(time.Second)
+		f.disconnect(f.first, f.edge)
+		f.runUntil(2 * time.Second)
+		returnedAt, markerCount := f.now, len(f.edge.markers)
+		if f.connect(f.edge); test.hasRestarted {
+			f.Require(f.now)
+		}
+		for len(f.edge.markers) == markerCount && f.now.Sub(returnedAt) < skipTimeout {
+			if test.doesMeshReturn && f.now.Sub(returnedAt) == stepDuration {
+				f.first.isBlocked = test.isReplayBlocked
+				f.connect(f.first)
+			}
+			f.runUntil(f.now.Sub(startedAt) + stepDuration)
+		}
+		if delay := f.now.Sub(returnedAt); delay != test.expectedDelay {
+			t.Errorf("%s: the switch got its marker after %v, expected %v", name, delay, test.expectedDelay)
+		}
+	}
+}
+
 func TestSourceThatFailsAfterItsFlushDelaysNoRound(t *testing.T) {
 	f := newFixture()
 	f.connect(f.first, f.second, f.edge)

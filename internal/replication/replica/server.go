@@ -266,8 +266,11 @@ func (s *Server) sendRequests(now fabric.Instant) {
 	// The mesh gets a burst of routes by the log, so its offers can wait, unless a switch waits for a round.
 	s.hasRequests = s.isInBurst(now) && s.unlogged.routedAt >= s.unlogged.startedAt && !s.Tracker.HasRounds()
 	s.pullCount = 0
+	hasDeferred := false
 	for _, p := range s.peers {
-		if p.hasRequests() && (!p.isReflector || !s.hasRequests) {
+		if p.hasRequests() && p.source.AreCopiesDeferred() {
+			hasDeferred = true
+		} else if p.hasRequests() && (!p.isReflector || !s.hasRequests) {
 			credit -= min(share, p.requestPulls(min(credit, share-p.outstandingCost)))
 		}
 		if p.isIntroduced && !p.isSuspended {
@@ -275,7 +278,7 @@ func (s *Server) sendRequests(now fabric.Instant) {
 		}
 	}
 	s.askSuspendedReflectors(share)
-	s.hasRequests = s.hasRequests || s.backlogCost >= backlogBudget
+	s.hasRequests = s.hasRequests || hasDeferred || s.backlogCost >= backlogBudget
 }
 
 // askSuspendedReflectors requests what the working ones have not supplied, because a reflector that stalls again and again may

@@ -23,7 +23,7 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 		}
 	}
 	if added.origin == nil && added.binding == nil {
-		added.serial = serial{s.incarnation, s.ownCount}
+		added.serial = serial{incarnation: s.incarnation, number: s.ownCount}
 		s.ownCount++
 	}
 	if !added.isMeshOnly {
@@ -92,11 +92,8 @@ func (p *Peer) getOrigin() *Peer {
 }
 
 func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
-	s, records, isRoute := p.server, message.Records, !p.isReflector && !message.IsBulk
-	first := p.relays.takeSerials(message)
-	if p.isReflector && !message.IsBulk && first.incarnation == 0 {
-		records = s.applied.DeleteRepeats(records)
-	}
+	s, isRoute := p.server, !p.isReflector && !message.IsBulk
+	records, serials := p.relays.takeSerials(message)
 	if message.IsBulk {
 		s.Counters.BulkRecordsReceived += uint64(len(records))
 	}
@@ -130,7 +127,7 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			s.retention.recordCopy(&segment.Segment, record)
 		}
 		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.watermark) {
-			isApplied := s.mergeAddress(now, segment, record, p.getOrigin(), serial{first.incarnation, first.number + uint64(index)}, &answered)
+			isApplied := s.mergeAddress(now, segment, record, p.getOrigin(), serials.get(index), &answered)
 			if p.observeMerge(now, record, isRoute, isApplied); isRoute {
 				p.recordRouteSource(now, record.Rack)
 			}
