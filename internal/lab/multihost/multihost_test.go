@@ -132,6 +132,16 @@ func newTestMerger(t testing.TB) *merger {
 	return m
 }
 
+func TestQueuedExchangesGiveNoDrift(t *testing.T) {
+	for roundTrip, isExpected := range map[time.Duration]bool{time.Millisecond: true, 5 * time.Millisecond: true, 20 * time.Millisecond: false, 4 * time.Second: false} {
+		record := Record{ClockBefore: rendezvous.ClockEstimate{RoundTrip: 2 * time.Millisecond}}
+		err := record.SetClockAfter(rendezvous.ClockEstimate{At: 100e9, Offset: roundTrip / 2, RoundTrip: roundTrip})
+		if drift, _ := record.getDrift(); (err == nil) != isExpected || (drift != 0) != isExpected {
+			t.Errorf("a round trip of %v gives the drift %v and the error %v", roundTrip, drift, err)
+		}
+	}
+}
+
 func TestFaultSpansHostsAndClockError(t *testing.T) {
 	const second = fabric.Instant(time.Second)
 	m := newTestMerger(t)

@@ -15,6 +15,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/rendezvous"
 )
 
@@ -26,6 +27,8 @@ const (
 	// with the square of their number.
 	HostsFileCopyCount = 32
 	maxRecordBytes     = 1 << 30
+	// maxQueueingError covers the scheduling delay of the fastest exchange on a busy host.
+	maxQueueingError = 2 * time.Millisecond
 )
 
 // Record is what one host contributes to the check. Its instants are on that host's clock.
@@ -52,6 +55,17 @@ type ReducedLog struct {
 	Size int    `json:"size"`
 	// Data follows the JSON in the file.
 	Data []byte `json:"-"`
+}
+
+// SetClockAfter refuses an estimate whose round trip has grown by more than the drift that it would correct. A queue delays
+// one direction only, whatever File.PathAsymmetry says.
+func (record *Record) SetClockAfter(estimate rendezvous.ClockEstimate) error {
+	before := record.ClockBefore
+	if (estimate.RoundTrip-before.RoundTrip)/2 > plan.GetClockMargin(maxQueueingError, estimate.At.Sub(before.At)) {
+		return fmt.Errorf("the round trip has grown from %v to %v", before.RoundTrip, estimate.RoundTrip)
+	}
+	record.ClockAfter = &estimate
+	return nil
 }
 
 // getDrift returns how much the first host's clock gained on this one's between the two estimates.

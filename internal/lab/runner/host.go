@@ -95,9 +95,11 @@ func (instance *lab) finishRendezvous(ctx context.Context) error {
 	host := instance.share
 	clockContext, cancelClock := context.WithTimeout(ctx, finalClockTimeout)
 	defer cancelClock()
-	if clock, err := host.member.MeasureClock(clockContext); err == nil {
-		host.record.ClockAfter = &clock
-	} else {
+	clock, err := host.member.MeasureClock(clockContext)
+	if err == nil {
+		err = host.record.SetClockAfter(clock)
+	}
+	if err != nil {
 		instance.printProgress("the drift of the clock is unknown: %v", err)
 	}
 	barrierContext, cancelBarrier := context.WithTimeout(ctx, finalBarrierTimeout)
