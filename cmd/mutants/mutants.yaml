@@ -326,7 +326,7 @@
   explore: TestScopedRounds/only-reflector
 - name: scope-ignores-a-switch-offer
   file: internal/replication/recovery/scope.go
-  old: "slices.ContainsFunc(t.switches, hasOffer) || "
+  old: "r.findSwitch(t.switches, hasOffer) || "
   new: ""
   explore: TestScopedRounds/only-reflector
 - name: scope-ignores-a-reflector-offer

@@ -18,6 +18,8 @@ const (
 	releaseDelay = time.Second
 	// releaseJitter spreads the releases of the processes of one host.
 	releaseJitter = 3 * time.Second
+	// initialHeapGoal is the size in bytes at which the runtime first collects, with a GC percentage of 100.
+	initialHeapGoal = 4 << 20
 	// releaseThreshold is the growth in bytes that makes a release worthwhile.
 	releaseThreshold = 4 << 20
 )
@@ -58,7 +60,9 @@ func TuneRuntime(role api.Role) {
 }
 
 func (headroom gcHeadroom) keepConstant() {
-	current, previousBytes := defaultGCPercent, uint64(0)
+	// The first collection too follows bytes of allocations. Each stops the loop until all threads have run, which is slow on a crowded host.
+	current, previousBytes := max(defaultGCPercent, int(100*headroom.bytes/initialHeapGoal)), uint64(0)
+	debug.SetGCPercent(current)
 	notifyAfterEachCollection(func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(live)

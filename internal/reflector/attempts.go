@@ -18,7 +18,12 @@ func (c *connector) advanceDialer(now fabric.Instant, n *neighbor, gracePeriod b
 	if r.checkError(now, n.connection, n.dialer.WatchAttempt(now, attempt, r.config.BFDInterval, gracePeriod)); n.connection != nil {
 		return fabric.Never
 	}
-	return n.dialer.Advance(now, r.network, n.Address, gracePeriod.Slack)
+	slack := gracePeriod.Slack
+	if n.dialer.IsWaiting() {
+		// A reflector has few neighbors, and every move and every round needs their sessions. When all start together, the first dials are refused.
+		slack = 0
+	}
+	return n.dialer.Advance(now, r.network, n.Address, slack)
 }
 
 // receiveEcho handles the echoes by which a dialer tests a slow handshake, and reports whether payload is one.

@@ -2,9 +2,11 @@ package reflector
 
 import (
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/link/bfd"
 	"bilvane.example/evpn/internal/link/peering"
 )
 
@@ -31,5 +33,15 @@ func TestEchoReplyReportsBusyReflector(t *testing.T) {
 		if len(f.Datagrams) != 1 || packet.Decode(f.Datagrams[0].Payload, &reply) != nil || reply.EchoToken != test.expected {
 			t.Errorf("%s: %d datagrams with the token %#x, expected one with %#x", name, len(f.Datagrams), reply.EchoToken, test.expected)
 		}
+	}
+}
+
+func TestRefusedDialOfAReflectorIsRepeatedDespiteOverload(t *testing.T) {
+	f := newStartingFixture()
+	n, overload := f.reflector.neighbors[0], bfd.GracePeriod{Slack: time.Second}
+	f.reflector.connector.advanceDialer(f.Now.Add(overload.Slack), n, overload)
+	f.reflector.HandleDisconnect(f.Now, 1)
+	if dueAt := f.reflector.connector.advanceDialer(f.Now, n, overload); !n.dialer.IsRefused() || dueAt.Sub(f.Now) >= overload.Slack {
+		t.Errorf("the dial was refused: %t, and the next follows after %v; expected true and no slack", n.dialer.IsRefused(), dueAt.Sub(f.Now))
 	}
 }

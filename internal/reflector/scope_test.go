@@ -3,9 +3,11 @@ package reflector
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
 
 func TestJoinWaitsOnlyForItsTenantSegment(t *testing.T) {
@@ -56,5 +58,63 @@ func TestOfferOfEarlierVersionNeedsNoRequest(t *testing.T) {
 	requests := recordRequests(f.second)
 	if f.send(f.second, newOffer(earlier)); len(*requests) > 0 {
 		t.Errorf("requested %v, expected nothing for a digest that the table has had", *requests)
+	}
+}
+
+func TestScopeIsRequestedFromASwitchThatOwesNoAnswer(t *testing.T) {
+	f, joined := newStartingFixture(), newAddress(2, 1, 2, 1)
+	mesh := f.Connect(meshPeer, wire.RoleReflector)
+	f.first, f.second = f.OpenSession(firstSwitch, wire.RoleSwitch), f.OpenSession(secondSwitch, wire.RoleSwitch)
+	f.first.IgnoresMarkers, f.second.IgnoresMarkers = true, true
+	f.introduceSwitch(f.first, 1, peeringtest.NewIntroduction())
+	f.introduceSwitch(f.second, 2, peeringtest.NewIntroduction())
+	busyRequests, idleRequests := recordRequests(f.first), recordRequests(f.second)
+	f.send(f.first, &wire.Offer{Segments: []wire.SegmentDigest{{VNI: 1, RecordCount: 100_000, Digest: 1}}})
+	f.send(mesh, &wire.Marker{ID: 1, Asked: slices.Sorted(slices.Values([]fabric.RouterID{self.RouterID, meshPeer.RouterID})), Scope: []fabric.VNI{joined.VNI}})
+	f.first.Send(newOffer(joined))
+	f.send(f.second, newOffer(joined))
+	if !slices.Equal(*busyRequests, []fabric.VNI{1}) || !slices.Equal(*idleRequests, []fabric.VNI{joined.VNI}) {
+		t.Errorf("the busy switch was asked for %v and the idle one for %v, expected the large table and the scope", *busyRequests, *idleRequests)
+	}
+}
+
+func TestFirstReplayReplacesTheOffersOfLoggedRoutes(t *testing.T) {
+	f, route := newStartingFixture(), newAddress(1, 1, 1, 1)
+	f.first = f.connectSwitch(firstSwitch, 1)
+	f.send(f.first, newUpdate(route))
+	for session, expectsOffer := range []bool{false, true} {
+		mesh, hasOffer := f.OpenSession(meshPeer, wire.RoleReflector), false
+		mesh.OnMessage = func(message wire.Message) {
+			_, isOffer := message.(*wire.Offer)
+			hasOffer = hasOffer || isOffer
+		}
+		f.send(mesh, &wire.Introduction{Incarnation: wire.Incarnation(session + 1)}, &wire.Marker{ID: 1})
+		if !slices.Contains(mesh.Addresses, route) || hasOffer != expectsOffer {
+			t.Errorf("session %d has the records %v, and an offer: %t; expected the route and %t", session, mesh.Addresses, hasOffer, expectsOffer)
+		}
+		f.Disconnect(mesh)
+		f.RunFor(200 * time.Millisecond)
+	}
+}
+
+func TestScopeOvertakesTheBacklogOfASwitchAndLargeTablesComeLast(t *testing.T) {
+	f := newStartingFixture()
+	mesh := f.Connect(meshPeer, wire.RoleReflector)
+	f.first = f.OpenSession(firstSwitch, wire.RoleSwitch)
+	f.first.IgnoresMarkers = true
+	f.introduceSwitch(f.first, 1, peeringtest.NewIntroduction())
+	requests, offer := recordRequests(f.first), &wire.Offer{}
+	for _, vni := range listVNIs(1000) {
+		offer.Segments = append(offer.Segments, wire.SegmentDigest{VNI: vni, RecordCount: 1000, Digest: 1})
+	}
+	offer.Segments[0].RecordCount = 100_000
+	sendScope := func(id uint64, vni fabric.VNI) {
+		f.send(mesh, &wire.Marker{ID: id, Asked: slices.Sorted(slices.Values([]fabric.RouterID{self.RouterID, meshPeer.RouterID})), Scope: []fabric.VNI{vni}})
+	}
+	sendScope(1, 900)
+	f.send(f.first, offer)
+	sendScope(2, 800)
+	if count := len(*requests); count > 100 || count < 3 || (*requests)[0] != 900 || (*requests)[count-1] != 800 || slices.Contains(*requests, 1) {
+		t.Errorf("requested %v, expected 900, a window of small tables, and 800", *requests)
 	}
 }

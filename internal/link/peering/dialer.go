@@ -64,3 +64,6 @@ func IsRefusal(cause error) bool {
 	}
 	return notification == nil || notification.Code != bgp.ErrorHoldTimerExpired && notification.Code != bgp.CeaseReset
 }
+
+// IsWaiting reports whether no attempt is pending.
+func (d *Dialer) IsWaiting() bool { return d.pending == 0 }

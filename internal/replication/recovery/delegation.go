@@ -28,15 +28,7 @@ func (t *Tracker) isDelegated(s *Source, r *round) bool {
 	return slices.ContainsFunc(t.reflectors, func(other *Source) bool { return r.isAsked(other) && t.delegates.CanFlush(other.id, s.id) })
 }
 
-// awaitsSwitch reports whether the forwarded round r lacks some switch. It tests the last such switch first.
+// awaitsSwitch reports whether the forwarded round r lacks some switch.
 func (t *Tracker) awaitsSwitch(r *round) bool {
-	for range t.switches {
-		r.switchIndex %= len(t.switches)
-		s := t.switches[r.switchIndex]
-		if !t.isFlushed(s, r) && !s.isSilent && !t.isDelegated(s, r) {
-			return true
-		}
-		r.switchIndex++
-	}
-	return false
+	return r.findSwitch(t.switches, func(s *Source) bool { return !t.isFlushed(s, r) && !s.isSilent && !t.isDelegated(s, r) })
 }

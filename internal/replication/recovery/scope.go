@@ -65,7 +65,7 @@ func (t *Tracker) advanceScope(r *round, awaitsReflector bool) bool {
 		hasOffer := func(s *Source) bool {
 			return !s.isSkipped && !s.channel.IsSegmentReconciled(r.scope[r.reconciledCount])
 		}
-		if slices.ContainsFunc(t.switches, hasOffer) || slices.ContainsFunc(r.targets, func(asked target) bool { return hasOffer(asked.source) }) {
+		if r.findSwitch(t.switches, hasOffer) || slices.ContainsFunc(r.targets, func(asked target) bool { return hasOffer(asked.source) }) {
 			return false
 		}
 	}

@@ -81,6 +81,9 @@ type marker struct {
 // GetID returns the router ID.
 func (s *Source) GetID() fabric.RouterID { return s.id }
 
+// IsFirstSession reports whether no session with s has closed yet.
+func (s *Source) IsFirstSession() bool { return s.hasSession && s.session == 1 }
+
 // IsFlushed reports whether a marker of the open session has taken effect.
 func (s *Source) IsFlushed() bool { return s.hasSession && s.flushedAt >= s.sessionAt }
 

@@ -1,30 +1,33 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 )
 
-// Each reflector offers a recovering one every tenant segment, and nearly all of those offers are covered before their turn. So they wait
-// as they have arrived, and become pulls only as the credit permits. A scoped round needs none of them, because its answers offer its scope again.
+// Each peer offers a recovering reflector all its tenant segments, and nearly all of those offers are covered before their turn. So they wait
+// as they have arrived, and become pulls only as the credit permits. A scoped round needs none of a reflector's, whose answer offers the scope again.
+// No offer of a switch waits here while its tenant segment is urgent.
 
 // backlogBudget bounds the offers that one Advance takes from the backlogs.
 const backlogBudget = 1 << 14
 
-// offerBatch holds offers of one message.
+// offerBatch holds offers of one message. Those of a switch are in ascending order of VNI.
 type offerBatch struct {
 	offers []wire.SegmentDigest
 	// generation and serial are the link's generation and offerSerial at the arrival.
 	generation, serial uint64
-	// isRetry means that each offer has waited once for the pull of another link.
+	// isRetry means that each offer has been put off once.
 	isRetry bool
 }
 
 // offerBacklog holds the offers of one link that are no pulls yet.
 type offerBacklog struct {
 	batches []offerBatch
-	// retries collects the offers of the first batch whose table another link is sending.
+	// retries collects the offers of the first batch whose table another link is sending, or is a large one of a switch.
 	retries []wire.SegmentDigest
 	// count is the number of offers in batches and retries.
 	count int
@@ -34,13 +37,47 @@ type offerBacklog struct {
 func (p *Peer) postponeOffer(offer *wire.Offer) bool {
 	b := &p.backlog
 	isUrgent := func(offered wire.SegmentDigest) bool { return p.findSegment(offered.VNI).isUrgent }
-	if !p.isReflector || p.server.Tracker.HasRecovered() || len(offer.Segments) <= p.parameters.MaxPromptOfferCount || b.count > maxOutstandingCount ||
+	if p.server.Tracker.HasRecovered() || len(offer.Segments) <= p.parameters.MaxPromptOfferCount || b.count > maxOutstandingCount ||
 		len(offer.Segments) <= wire.MaxScopeLength && slices.ContainsFunc(offer.Segments, isUrgent) {
 		return false
 	}
-	b.batches = append(b.batches, offerBatch{offers: slices.Clone(offer.Segments), generation: p.generation, serial: p.offerSerial})
-	b.count += len(offer.Segments)
+	batch := offerBatch{offers: slices.Clone(offer.Segments), generation: p.generation, serial: p.offerSerial}
+	if !p.isReflector {
+		slices.SortStableFunc(batch.offers, func(left, right wire.SegmentDigest) int { return cmp.Compare(left.VNI, right.VNI) })
+		for _, segment := range p.server.urgent {
+			p.promoteOffer(batch, segment.VNI())
+		}
+	}
+	b.batches, b.count = append(b.batches, batch), b.count+len(offer.Segments)
 	return true
+}
+
+// promoteOffers turns the switch's waiting offers of vni into a pull.
+func (p *Peer) promoteOffers(vni fabric.VNI) {
+	b := &p.backlog
+	for _, batch := range b.batches {
+		p.promoteOffer(batch, vni)
+	}
+	if len(b.retries) > 0 {
+		p.promoteOffer(offerBatch{offers: b.retries, generation: b.batches[0].generation, serial: b.batches[0].serial}, vni)
+	}
+}
+
+// promoteOffer leaves an empty offer in batch, which every table covers.
+func (p *Peer) promoteOffer(batch offerBatch, vni fabric.VNI) {
+	index, _ := slices.BinarySearchFunc(batch.offers, vni, func(offer wire.SegmentDigest, vni fabric.VNI) int { return cmp.Compare(offer.VNI, vni) })
+	for ; index < len(batch.offers) && batch.offers[index].VNI == vni; index++ {
+		if offer := &batch.offers[index]; !p.isQuarantined(vni) && !p.covers(p.findSegment(vni), *offer) {
+			p.addEarlierOffer(*offer, batch.generation, batch.serial)
+			offer.RecordCount = 0
+		}
+	}
+}
+
+// shouldPutOff reports whether offer waits for the rest of its batch. A switch answers in order, so the joins of the
+// first scoped rounds, and its routes, would wait behind a large table.
+func (p *Peer) shouldPutOff(s *Table, offer wire.SegmentDigest) bool {
+	return s.puller != nil || !p.isReflector && estimatePullCost(s, offer) > p.parameters.PullWindow/largePullDivisor
 }
 
 // hasOfferBefore reports whether some offer has arrived before generation began.
@@ -58,7 +95,7 @@ func (p *Peer) drainBacklog(credit int) (hasTaken bool) {
 		batch.offers, b.count, s.backlogCost = batch.offers[1:], b.count-1, s.backlogCost+1
 		switch segment := p.findSegment(offer.VNI); {
 		case p.isQuarantined(offer.VNI) || p.covers(segment, offer):
-		case segment.puller != nil && !batch.isRetry:
+		case !batch.isRetry && p.shouldPutOff(segment, offer):
 			b.retries, b.count = append(b.retries, offer), b.count+1
 		default:
 			p.addEarlierOffer(offer, batch.generation, batch.serial)

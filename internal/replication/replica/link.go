@@ -64,7 +64,9 @@ type link struct {
 	backlog            offerBacklog
 	// generation counts the peer's answers to markers, and offerSerial its offers.
 	generation, offerSerial uint64
-	hiding                  hidingTombstones
+	// awaitedVNI is the last pull for which IsReconciledUpTo was false. Each Advance asks that about every peer.
+	awaitedVNI fabric.VNI
+	hiding     hidingTombstones
 	linkSession
 }
 
@@ -130,11 +132,12 @@ func (l *link) IsReconciled() bool { return len(l.pulls)+l.backlog.count == 0 }
 
 // IsReconciledUpTo reports whether everything that the peer offered before generation began is merged.
 func (l *link) IsReconciledUpTo(generation uint64) bool {
-	if l.backlog.hasOfferBefore(generation) {
+	if p, isPulling := l.pulls[l.awaitedVNI]; isPulling && p.generation < generation || l.backlog.hasOfferBefore(generation) {
 		return false
 	}
-	for _, p := range l.pulls {
+	for vni, p := range l.pulls {
 		if p.generation < generation {
+			l.awaitedVNI = vni
 			return false
 		}
 	}

@@ -203,7 +203,7 @@ func (l *link) admitOffer(s *Table, offer wire.SegmentDigest) bool {
 		s.waiters = append(s.waiters, l)
 		return false
 	}
-	if int(offer.RecordCount)-s.CountRecords() > l.parameters.ExclusivePullCount || l.isCopySource && !s.hasBeenPulled || l.backlog.count > 0 {
+	if int(offer.RecordCount)-s.CountRecords() > l.parameters.ExclusivePullCount || l.isCopySource && !s.hasBeenPulled || l.isMesh() && l.backlog.count > 0 {
 		s.hasBeenPulled = true
 		s.puller = l
 	}

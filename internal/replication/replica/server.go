@@ -250,6 +250,7 @@ func (s *Server) sendRequests(now fabric.Instant) {
 	if !s.hasRequests {
 		return
 	}
+	s.requestScopes()
 	credit, busyCount := s.config.Parameters.PullWindow, 0
 	for _, p := range s.peers {
 		if p.hasRequests() || p.outstandingCost > 0 {

@@ -69,9 +69,15 @@ func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, disca
 		loaded.SetMark(received[index].MAC, segment.SetMark(received[index].MAC, false))
 	}
 	loaded.Bindings = segment.Bindings
-	s.unlogged.count++
-	segment.Segment, segment.unloggedCount, segment.unnumberedCount = loaded, s.unlogged.count, s.unlogged.count
+	segment.Segment = loaded
+	s.recordRestoration(segment)
 	return conflicts, discarded
+}
+
+// recordRestoration makes segment due for an offer to every peer.
+func (s *Server) recordRestoration(segment *serverSegment) {
+	s.unlogged.count++
+	segment.unloggedCount, segment.unnumberedCount = s.unlogged.count, s.unlogged.count
 }
 
 // RestoreBinding takes over a binding from the disk. It returns the one that it has replaced, which may have no rack.
@@ -82,7 +88,9 @@ func (s *Server) RestoreBinding(record *fabric.Binding) (previous fabric.Binding
 		s.unverifiedRecords.addOwnUnverifiedRecord(&unverifiedBinding{*record})
 		return previous, false
 	}
-	return s.getOrCreate(record.VNI).MergeBinding(record)
+	segment := s.getOrCreate(record.VNI)
+	s.recordRestoration(segment)
+	return segment.MergeBinding(record)
 }
 
 // FinishRestore starts the recovery. Without isIntact the disk has lost a part, so it proves nothing about tombstones.
@@ -103,4 +111,16 @@ func (s *Server) FinishRestore(now fabric.Instant, isIntact bool) {
 func (p *Peer) holdMarker(marker *wire.Marker) bool {
 	p.heldMarkers = append(p.heldMarkers, wire.Marker{ID: marker.ID, Asked: slices.Clone(marker.Asked), Scope: slices.Clone(marker.Scope)})
 	return len(p.heldMarkers) <= maxOutstandingCount
+}
+
+// getInitialCursor returns where a recovering reflector starts the stream to a peer without a cursor. A reflector that gets the whole
+// log is offered only what that omits. It would request tables of a few routes, and get the answers once they are loaded whole.
+func (stream *stream) getInitialCursor() wire.Cursor {
+	p := stream.peer
+	cursor := wire.Cursor{Index: max(p.server.getRecentStart(), stream.getOldestCursor())}
+	// A replay omits the changes that have come from the peer, which its next process lacks.
+	if p.isReflector && cursor.Index == 0 && p.source.IsFirstSession() {
+		cursor.OfferedCount = 1
+	}
+	return cursor
 }

@@ -76,6 +76,9 @@ func (s *Server) prioritizeScope(scope []fabric.VNI) {
 			if pulled, isPulling := p.pulls[vni]; isPulling && pulled.sent == noRequest {
 				p.enqueuePull(&segment.Table, vni)
 			}
+			if !p.isReflector {
+				p.promoteOffers(vni)
+			}
 		}
 	}
 }
@@ -96,4 +99,15 @@ func (p *Peer) offerScope(scope []fabric.VNI) {
 func (p *Peer) IsSegmentReconciled(vni fabric.VNI) bool {
 	_, isPulling := p.pulls[vni]
 	return !isPulling && !p.isDelegated(vni)
+}
+
+// requestScopes gives the tenant segments of the scoped rounds to the peers that owe no answer. A peer answers in order, so
+// at any other they would wait for a large table.
+func (s *Server) requestScopes() {
+	// The first peers take the credit for the other pulls.
+	for _, p := range slices.Backward(s.peers) {
+		if len(p.urgentQueue) > 0 && p.outstandingCost == 0 && p.hasRequests() {
+			p.requestPulls(0)
+		}
+	}
 }

@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// backlogReadSize limits the first read of a connection while the loop is behind. A handshake, a marker or a batch of routes then
+// does not wait for the longer messages of hundreds of other connections (journal/restart-of-all-reflectors.md).
+const backlogReadSize = 4 << 10
+
 // bulkReadQueue holds the connections whose last read filled the buffer. They are read in rounds, for
 // a bounded time between two polls, so a short message on another connection does not wait for a
 // whole round.
@@ -38,7 +42,7 @@ func (driver *Driver) readBulkConnections(duration time.Duration) {
 	for deadline := Now().Add(duration); readCount < queue.roundLength && (readCount == 0 || Now() < deadline); readCount++ {
 		stream := queue.connections[readCount]
 		if stream.isBulk = false; !stream.isClosed {
-			driver.readConnection(stream)
+			driver.readConnection(stream, maxReadSize)
 		}
 	}
 	queue.connections, queue.roundLength = slices.Delete(queue.connections, 0, readCount), queue.roundLength-readCount

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
 )
 
@@ -53,5 +54,48 @@ func TestShortMessageOvertakesRoundOfBulkReads(t *testing.T) {
 	if receivedSize != senderCount*bulkSize || !isMarkerReceived || overtakingCount >= senderCount/2 {
 		t.Errorf("received %d of %d bytes; the marker arrived (%t) after %d bulk reads, expected fewer than %d",
 			receivedSize, senderCount*bulkSize, isMarkerReceived, overtakingCount, senderCount/2)
+	}
+}
+
+func TestShortMessageOvertakesLongOnesWhileTheLoopIsBehind(t *testing.T) {
+	const senderCount, longSize, marker = 16, maxReadSize / 2, 1
+	driver := openDriver(t)
+	var connectedCount, receivedSize, precedingSize int
+	isStalled, release := make(chan struct{}), make(chan struct{})
+	startDriver(t, driver, &scriptedMachine{
+		onConnect: func(node.ConnectionID, fabric.Endpoint) { connectedCount++ },
+		onStream: func(_ node.ConnectionID, data []byte) {
+			if data[0] == marker {
+				precedingSize = receivedSize
+			}
+			receivedSize += len(data)
+			time.Sleep(2 * minInputTime)
+		},
+	})
+	var senders []net.Conn
+	for range senderCount + 1 {
+		senders = append(senders, dialDriver(t, driver))
+	}
+	waitUntil(t, driver, func() bool { return connectedCount == len(senders) })
+	go func() {
+		_ = driver.Do(func(fabric.Instant) { // receivedSize shows a failure.
+			close(isStalled)
+			<-release
+		})
+	}()
+	<-isStalled
+	for index, sender := range senders {
+		message := make([]byte, longSize)
+		if index == senderCount {
+			message = []byte{marker}
+		}
+		if _, err := sender.Write(message); err != nil {
+			t.Error(err)
+		}
+	}
+	close(release)
+	waitUntil(t, driver, func() bool { return receivedSize == senderCount*longSize+1 })
+	if limit := senderCount * longSize / 2; precedingSize > limit {
+		t.Errorf("%d bytes preceded the short message, expected at most %d", precedingSize, limit)
 	}
 }

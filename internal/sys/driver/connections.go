@@ -139,16 +139,21 @@ func (driver *Driver) handleStreamEvent(id node.ConnectionID, events uint32) {
 		}
 	}
 	if events&^unix.EPOLLOUT != 0 && !stream.isClosed && !stream.isBulk {
+		size := maxReadSize
+		if driver.loop.hasPendingWork {
+			size = backlogReadSize
+		}
 		// A short read empties the socket, unless the end of the stream is still to be read.
 		if events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 {
 			driver.loop.hasPendingWork = true
 		}
-		driver.readConnection(stream)
+		driver.readConnection(stream, size)
 	}
 }
 
-func (driver *Driver) readConnection(stream *connection) {
-	buffer := driver.receiver.getSlot(0)[:maxReadSize]
+// readConnection leaves what exceeds size to the rounds of bulk reads.
+func (driver *Driver) readConnection(stream *connection, size int) {
+	buffer := driver.receiver.getSlot(0)[:size]
 	count, errno := readStream(stream.socket, buffer)
 	switch {
 	case errno == unix.EAGAIN:
@@ -157,7 +162,7 @@ func (driver *Driver) readConnection(stream *connection) {
 	case count == 0:
 		driver.reportDisconnect(stream)
 	default:
-		if count == maxReadSize {
+		if count == size {
 			driver.streams.bulkReads.addConnection(stream)
 			driver.loop.hasPendingWork = true
 		}
