@@ -46,3 +46,17 @@ So it stays a known issue.
 ## Small fabrics mislead
 
 A lab in a CPU set estimates its run queue from the whole host's. Beside other labs that estimate is too low, so detections come early and no burst is deferred. And the cost of a route does not shrink with the fabric, so 20,000 creations a second weigh four times as much on 8 cores.
+
+## The busiest unmanaged VM
+
+In seconds whose p99 was 350 ms, the slowest moves still took 0.6 to 2.5 s. Those that were read were all of one unmanaged VM, which moves every 10 ms.
+A switch dated the start of a location epoch by when it *read* the frame. On a busy host that is 25 to 50 ms late, so the VM got a number only if it stayed that long, and answered a probe.
+
+The switch now takes the kernel's time of the arrival, and a rack on a saturated host sends the first frame 10 ms after the arrival. That frame proves enough, so most unmanaged moves also lose a probe, its reply and a relay.
+
+| 375 switches at 8,000 moves/s, seconds 0, 2, 6 and 8 | slowest move, ms | `origin_switch` p50 / p99 of the whole run |
+|---|---|---|
+| before | 303, 626, 556, 1,095 | 25 / 326 |
+| after, without the condition of a saturated host | 451, 327, 355, 359 | 18 / 135 |
+
+The switches' CPU time fell by about 0.2 of 5 cores, which is within the noise. **Not built:** an upper bound from the round trip of the rack's token, which needs the drift of both clocks and the restarts of the rack.

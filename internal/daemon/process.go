@@ -90,7 +90,7 @@ func (runner Runner) openProcess(settings config.Process, role api.Role, router 
 // getEnvironment reads the clocks, for the construction of the state machine.
 func (process *process) getEnvironment() node.Environment {
 	environment := process.environment
-	environment.Host = process.driver
+	environment.Host, environment.Arrivals = process.driver, process.driver
 	environment.Now, environment.WallClock = driver.Now(), fabric.Timestamp(time.Now().UnixNano())
 	if process.lab != nil {
 		environment.WallClock = environment.WallClock.Add(process.lab.GetClockOffset())

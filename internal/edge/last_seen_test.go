@@ -110,3 +110,37 @@ func TestDelayedFirstClaimIsDatedByArrival(t *testing.T) {
 		}
 	}
 }
+
+// fixedArrival is a node.ArrivalClock.
+type fixedArrival fabric.Instant
+
+func (arrival fixedArrival) GetArrivalTime() fabric.Instant { return fabric.Instant(arrival) }
+
+// The VM may have left long before the switch reads its frame, so a probe would find nothing.
+func TestWaitInTheSocketDoesNotCountAgainstALocationEpoch(t *testing.T) {
+	const locationEpoch, age = 50 * time.Millisecond, 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		channel       node.Channel
+		wait          time.Duration
+		expectedCount uint64
+	}{
+		"in the socket":     {node.DataChannel, age, 1},
+		"on the link":       {node.DataChannel, 0, 0},
+		"in another socket": {node.LivenessChannel, age, 0},
+	} {
+		f := newConvergedFixture(t)
+		f.edge.device.Arrivals = fixedArrival(f.Now.Add(-test.wait))
+		sentAt := f.edge.device.Clock.Read(f.Now).Add(-age)
+		f.injectDatagram(test.channel, rackHost.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Frame: packet.AppendRARP(nil, remoteMAC),
+			LastSeen: packet.LastSeen{Epoch: f.epoch, SeenAt: fabric.Timestamp(f.Now.Add(-age)), LocationEpoch: locationEpoch},
+		}))
+		if count := f.edge.device.Counters.Advertised; count != test.expectedCount {
+			t.Errorf("%s: %d routes, expected %d", name, count, test.expectedCount)
+		} else if count > 0 {
+			if number := fabric.Timestamp(f.reflector.Addresses[0].Sequence); number > sentAt || number < sentAt.Add(-locationEpoch) {
+				t.Errorf("%s: the number %d is not in the %v before the frame, at %d", name, number, locationEpoch, sentAt)
+			}
+		}
+	}
+}

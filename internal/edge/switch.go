@@ -91,11 +91,15 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		}
 		return
 	}
-	if isFromLink(p) {
-		s.receiveFromLink(now, from, p)
-	} else {
+	if !isFromLink(p) {
 		s.receiveFromTunnel(now, from, p)
+		return
 	}
+	if channel == node.DataChannel && s.device.Arrivals != nil {
+		s.device.InputDelay = max(0, now.Sub(s.device.Arrivals.GetArrivalTime()))
+	}
+	s.receiveFromLink(now, from, p)
+	s.device.InputDelay = 0
 }
 
 func isFromLink(p *packet.Packet) bool {

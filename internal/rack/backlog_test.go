@@ -98,3 +98,18 @@ func TestThrottlesOfTwoProcessesConverge(t *testing.T) {
 		t.Errorf("the rates are %.0f and %.0f, expected them within 20%%", slower, faster)
 	}
 }
+
+func TestFirstFrameOfAnUnmanagedVMWaitsOnlyAtAHighRateOnASaturatedHost(t *testing.T) {
+	for rate, expected := range map[int]time.Duration{0: 0, 10 * batchedChangeRate: datingDelay} {
+		f := newFixture(t, nil)
+		f.host.environment.Host = saturatedHost{}
+		f.host.announcer.admissionRate.Add(f.Now, rate)
+		f.RunFor(200 * time.Millisecond)
+		f.TakeOutputs()
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(0, false), IsMigration: true}))
+		f.RunFor(2 * datingDelay)
+		if outputs := f.TakeOutputs(); len(outputs) != 1 || outputs[0].LastSeen.LocationEpoch != expected {
+			t.Errorf("after %d changes the rack sent %+v, expected one frame %v after the arrival", rate, outputs, expected)
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 const (
 	batchedChangeRate = 100
 	inputDelay        = 2 * time.Millisecond
+	// datingDelay exceeds the usual error of a switch's clock and of its token.
+	datingDelay = 10 * time.Millisecond
 )
 
 // GetInputDelay implements node.InputBatcher.
@@ -24,6 +26,15 @@ func (host *Host) GetInputDelay(now fabric.Instant) node.InputDelay {
 
 func (announcer *announcer) isBatching(now fabric.Instant) bool {
 	return announcer.admissionRate.GetRate(now) >= batchedChangeRate
+}
+
+// getFirstRoundAt returns when the change of entry may be announced. A switch numbers an unmanaged VM only by a frame that was sent
+// more than the error of its clock after the arrival. An earlier one costs a probe, a reply, a relay and three wake-ups.
+func (announcer *announcer) getFirstRoundAt(now fabric.Instant, entry *vm) fabric.Instant {
+	if entry.isManaged || entry.hasPort || !announcer.isBatching(now) || !node.IsSaturated(announcer.host.environment.Host, now) {
+		return now
+	}
+	return entry.presentAt.Add(datingDelay)
 }
 
 // selectChannel returns the channel of a datagram. At a high rate of changes, one that no move waits for wakes no

@@ -87,3 +87,17 @@ The seeds of the simulator were [traced later](../asked-racks-and-dropped-copies
 - Dense seed 530001983 is `open/reflector-serves-without-copy-of-restarted-peer`. Dense seed 2096, from another run, is `open/deleted-address-returns-at-restarted-switch`. Both shrunk scenarios also fail at addb8939.
 - Lifecycle seeds 7305073 and 7305439 both activate a port on a read-only disk, and then restart its process. In the first the port ends `superseded` although its guest runs; in the second a reflector goes back to that rack after a later move. They were not run at an earlier commit.
 - `--focus on_demand --routing --seed 7700161` had `final_mismatches`, by an error of the checker.
+
+## Saturated hosts, traced
+
+Two runs of `test/blackbox` at once on 4 cores reproduce those counters: seeds 9101, 9602 twice, and 90813, at 864e439f. Alone on 4 cores, 9101 and 9602 had no violation.
+The harness routes every packet itself, through a queue of 20,000 per node. Without a core, that underlay delays everything by seconds, which the checker does not know of. Links failed about 2,400 times in one run, and one switch had no working session for the last 60 s.
+
+| counter | runs | what the records show |
+|---|---|---|
+| `isolated_drops` | 24 to 232 | 2,190 frames. For each, a link of the destination rack had failed BFD within 5 s before or 2 s after. For 92% the switch's last polled table had no next hop for that rack: false detections had withdrawn them all before the switch was cut off. So it forwarded on its last state, which had no path. The other 8% were not read one by one |
+| `lost_addresses` | 0 to 13 | In the six that were listed, the process had never held the row. The one whose log was read had an earlier tombstone, and no session from before the acknowledgement until the end |
+| `migration_losses` | 0 or 6 | The three that were listed were sent in the last 3 s of the run, when one hop took 1.4 s |
+| `stale_overrides`, `loops`, `duplicates` | 0 | The 25 of the earlier run of 9101 did not recur. They followed old disks and a restart of every node, which fits [K77](k77-restarted-switch-takes-older-location.md) |
+
+So these are missed deadlines, and no record was lost. **One amplification remains:** in such an underlay, path requests and replies are about half of the switches' datagrams. Each switch has a budget for them, but that does not fall when every answer is late.

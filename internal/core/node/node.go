@@ -88,7 +88,7 @@ type Environment struct {
 	// Observer is never nil. Outside a lab it is NopObserver.
 	Observer Observer
 	Logger   *slog.Logger
-	// Now and WallClock are simultaneous readings of the two clocks. The wall clock is read only
+	// Now and WallClock are simultaneous readings of the two clocks. A machine reads the wall clock only
 	// here: it seeds fabric time when no peer has one.
 	Now       fabric.Instant
 	WallClock fabric.Timestamp
@@ -102,6 +102,14 @@ type Environment struct {
 	Authenticator Authenticator
 	// Sealing is nil in the simulator.
 	Sealing Sealing
+	// Arrivals may be nil.
+	Arrivals ArrivalClock
+}
+
+// ArrivalClock tells a machine how long its input has waited.
+type ArrivalClock interface {
+	// GetArrivalTime returns an instant by which every datagram of the DataChannel that has been delivered so far had arrived.
+	GetArrivalTime() fabric.Instant
 }
 
 // Sealing is what a machine knows of the handshakes below its Network.

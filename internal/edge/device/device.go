@@ -28,6 +28,9 @@ type Device struct {
 	Random     *rand.Rand
 	// Sealing may be nil.
 	Sealing node.Sealing
+	// Arrivals may be nil. InputDelay is the least time for which the datagram being handled has waited in its socket.
+	Arrivals   node.ArrivalClock
+	InputDelay time.Duration
 	// Phase is a constant in [0, 1), which spreads the periodic work of different switches.
 	Phase float64
 	Clock clock.Clock
@@ -87,6 +90,7 @@ func Make(settings config.Switch, environment node.Environment) Device {
 		Observer:   environment.Observer,
 		Logger:     environment.Logger,
 		Random:     random,
+		Arrivals:   environment.Arrivals,
 		Phase:      random.Float64(),
 		Clock:      clock.New(environment.Now, environment.WallClock),
 		Stall:      bfd.StallDetector{Host: environment.Host},

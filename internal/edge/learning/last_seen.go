@@ -57,7 +57,7 @@ func (learner *Learner) convertLastSeen(now fabric.Instant, l *links.Link, p *pa
 		return result
 	}
 	latest, passedAt := learner.Clock.ReadLatest(now, learner.DefaultRoundTrip)
-	if result.receivedAt = latest; learner.links.IsDateRecent(now, l, &p.LastSeen) && !learner.IsClockStale {
+	if result.receivedAt = latest.Add(-learner.InputDelay); learner.links.IsDateRecent(now, l, &p.LastSeen) && !learner.IsClockStale {
 		result.seenAt = latest.Add(fabric.Instant(p.LastSeen.SeenAt).Sub(passedAt))
 	}
 	return result

@@ -71,6 +71,9 @@ type receiveBatch struct {
 	// payloads and senders describe the datagrams that are prefetched and delivered together.
 	payloads [maxSegmentCount][]byte
 	senders  [maxSegmentCount]fabric.Endpoint
+	// arrivals has their times in nanoseconds of the wall clock, or zeros.
+	arrivals [maxSegmentCount]int64
+	arrival  arrivalClock
 	// delay is how long the last of them has waited, if hasArrivalTimes.
 	delay           time.Duration
 	hasArrivalTimes bool
@@ -138,7 +141,6 @@ func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatc
 // splitMessages delivers the datagrams of the first count messages of the receive batch.
 func (driver *Driver) splitMessages(channel node.Channel, count int) (totalSize int) {
 	batch, now, datagramCount := driver.receiver, Now(), 0
-	var arrivedAt int64
 	for index := range count {
 		source := &batch.addresses[index]
 		from := makeEndpoint(source.address, binary.BigEndian.Uint16(source.port[:]))
@@ -149,27 +151,32 @@ func (driver *Driver) splitMessages(channel node.Channel, count int) (totalSize 
 		message.attachOptions(batch.options[index][:])
 		for isFirst := true; isFirst || len(data) > 0; isFirst = false {
 			if datagramCount == len(batch.payloads) {
-				driver.deliverDatagrams(now, channel, datagramCount, arrivedAt)
+				driver.deliverDatagrams(now, channel, datagramCount)
 				datagramCount = 0
 			}
-			size, arrivedAt = min(size, len(data)), messageArrival
+			size, batch.arrivals[datagramCount] = min(size, len(data)), messageArrival
 			batch.payloads[datagramCount], batch.senders[datagramCount] = data[:size:size], from
 			data, datagramCount = data[size:], datagramCount+1
 		}
 	}
-	driver.deliverDatagrams(now, channel, datagramCount, arrivedAt)
+	driver.deliverDatagrams(now, channel, datagramCount)
 	return totalSize
 }
 
-func (driver *Driver) deliverDatagrams(now fabric.Instant, channel node.Channel, count int, arrivedAt int64) {
+func (driver *Driver) deliverDatagrams(now fabric.Instant, channel node.Channel, count int) {
 	batch := driver.receiver
-	if batch.delay = 0; arrivedAt != 0 {
-		batch.delay = time.Duration(time.Now().UnixNano() - arrivedAt)
+	if batch.delay = 0; count > 0 && batch.arrivals[count-1] != 0 {
+		wallClock := time.Now().UnixNano()
+		batch.delay = time.Duration(wallClock - batch.arrivals[count-1])
+		batch.arrival.calibrate(wallClock, Now())
 	}
 	if count >= minPrefetchCount && driver.Prefetcher != nil {
 		driver.Prefetcher.PrefetchDatagrams(now, channel, batch.payloads[:count])
 	}
 	for index, payload := range batch.payloads[:count] {
+		if channel == node.DataChannel {
+			batch.arrival.recordArrival(now, batch.arrivals[index])
+		}
 		driver.machine.HandleDatagram(now, channel, batch.senders[index], payload)
 	}
 	driver.counters.datagramsReceived.Add(uint64(count))

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/timing"
 )
 
 // receiveOptions has room for the control messages UDP_GRO and SO_TIMESTAMPNS.
@@ -28,7 +29,7 @@ func (options *receiveOptions) parse(length int) (segmentSize int, arrivedAt int
 	return segmentSize, arrivedAt
 }
 
-// enableArrivalTimes follows the first backlog of the data socket, so that a node without one reads no further clock.
+// enableArrivalTimes follows the first backlog of the data socket or the first batching, so that any other node reads no further clock.
 func (driver *Driver) enableArrivalTimes() {
 	if !driver.receiver.hasArrivalTimes {
 		driver.receiver.hasArrivalTimes = true
@@ -39,6 +40,41 @@ func (driver *Driver) enableArrivalTimes() {
 
 // GetInputDelay returns how long the datagram that the machine is handling has waited in its socket, or zero if that is unknown.
 func (driver *Driver) GetInputDelay() time.Duration { return driver.receiver.delay }
+
+const (
+	// A rise of the offset between the two clocks by over maxOffsetChange is a step of the wall clock. A fall makes no bound too early.
+	maxOffsetChange = time.Millisecond
+	// For stepHoldTime after a step, the socket may have datagrams that were dated before it.
+	stepHoldTime = timing.MinTombstoneRetention
+)
+
+// arrivalClock converts the kernel's dates, which are of the wall clock, to upper bounds on the monotonic clock.
+type arrivalClock struct {
+	// offset is the wall clock less the monotonic one, or zero.
+	offset    int64
+	steppedAt fabric.Instant
+	// arrivedAt is that of the latest datagram of the data socket.
+	arrivedAt fabric.Instant
+}
+
+// calibrate takes a reading of the wall clock, and a later one of the monotonic clock.
+func (clock *arrivalClock) calibrate(wallClock int64, now fabric.Instant) {
+	offset := wallClock - int64(now)
+	if clock.offset == 0 || time.Duration(offset-clock.offset) > maxOffsetChange {
+		clock.steppedAt = now
+	}
+	clock.offset = offset
+}
+
+// recordArrival follows a read at now of a datagram with the date wallClock, which may be zero.
+func (clock *arrivalClock) recordArrival(now fabric.Instant, wallClock int64) {
+	if clock.arrivedAt = now; wallClock != 0 && now.Sub(clock.steppedAt) > stepHoldTime {
+		clock.arrivedAt = min(now, fabric.Instant(wallClock-clock.offset))
+	}
+}
+
+// GetArrivalTime implements node.ArrivalClock.
+func (driver *Driver) GetArrivalTime() fabric.Instant { return driver.receiver.arrival.arrivedAt }
 
 // measureBuffer follows a read of the data socket. hasBacklog means that it may have left datagrams.
 func (driver *Driver) measureBuffer(hasBacklog bool) {

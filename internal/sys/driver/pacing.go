@@ -116,7 +116,9 @@ func (driver *Driver) updatePacing(now fabric.Instant) {
 	if driver.pacing.isSampleDue(now, driver.loop.deadline, inputDelay.Duration > 0) {
 		driver.pacing.addSample(now, driver.GetRunQueueDepth(now))
 	}
-	driver.pacing.setInputDelay(now, inputDelay)
+	if driver.pacing.setInputDelay(now, inputDelay); driver.pacing.isEnabled && driver.pacing.getSources() != allSources {
+		driver.enableArrivalTimes()
+	}
 }
 
 // openWakeUpDescriptor returns a new descriptor that becomes readable with one of sources.
