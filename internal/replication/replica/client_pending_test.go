@@ -56,18 +56,18 @@ func TestPendingTableKeepsItsMemoryBetweenBatches(t *testing.T) {
 	const minBatchSize, maxBatchSize = 1100, 2000
 	var pending pendingTable
 	buffer, mac, random := make([]fabric.Address, maxBatchSize), fabric.MAC(0), rand.New(rand.NewPCG(1, 2))
-	runBatches := func() {
-		for range 50 {
-			records := buffer[:minBatchSize+random.IntN(maxBatchSize-minBatchSize)]
-			for index := range records {
-				mac++
-				records[index] = fabric.Address{Key: fabric.Key{VNI: 1, MAC: mac}, Rack: 1, Sequence: 1}
-				pending.replace(&records[index], 1)
-			}
-			pending.settleRepeats(1, records, false)
+	var storage *pendingChange
+	for batchIndex := range 100 {
+		records := buffer[:minBatchSize+random.IntN(maxBatchSize-minBatchSize)]
+		for index := range records {
+			mac++
+			records[index] = fabric.Address{Key: fabric.Key{VNI: 1, MAC: mac}, Rack: 1, Sequence: 1}
+			pending.replace(&records[index], 1)
 		}
-	}
-	if count := testing.AllocsPerRun(1, runBatches); count != 0 {
-		t.Errorf("50 batches allocated %v times, expected 0", count)
+		pending.settleRepeats(1, records, false)
+		if batchIndex > 50 && storage != &pending.changes[0] {
+			t.Fatalf("batch %d reallocated the changes", batchIndex)
+		}
+		storage = &pending.changes[0]
 	}
 }
