@@ -8,6 +8,8 @@ import (
 	"pgregory.net/rapid"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/tuning"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // pendingModel is a pendingTable as a map.
@@ -69,5 +71,20 @@ func TestPendingTableKeepsItsMemoryBetweenBatches(t *testing.T) {
 			t.Fatalf("batch %d reallocated the changes", batchIndex)
 		}
 		storage = &pending.changes[0]
+	}
+}
+
+func TestOverflowRevokesOnlyTheFeedThatIsBehind(t *testing.T) {
+	const absent, standby feedMask = 1, 2
+	imported := &Import{isComplete: true, confirmed: absent | standby}
+	imported.Segment = table.NewSegment(testVNI)
+	client := &Client{config: ClientConfig{Racks: new(table.RackSet), Parameters: tuning.GetDefaults()}, host: singleImportHost{imported: imported}}
+	for index := range client.config.Parameters.MaxPendingCount + 1 {
+		// The first address is busy, so the standby feed always owes its latest change.
+		client.addPending(imported, &fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: 1}, Rack: 1, Sequence: fabric.Sequence(index)}, absent|standby)
+		client.addPending(imported, &fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: fabric.MAC(2 + index)}, Rack: 1}, absent)
+	}
+	if imported.confirmed != standby {
+		t.Errorf("the confirmed feeds are %b, expected %b", imported.confirmed, standby)
 	}
 }
