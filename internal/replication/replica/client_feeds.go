@@ -248,6 +248,7 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.LookupComplete:
 		f.lookups.completeLookups(&message.Keys)
 	case *wire.Subscribe:
+		f.client.left.hasRequest = true
 		return f.addTransfers(message.Subscriptions)
 	case *wire.Offer:
 		f.receiveOffer(now, message)
@@ -460,7 +461,6 @@ func (f *Feed) receiveCopy(now fabric.Instant, records []fabric.Address) {
 				merged = f.lookups.receivePartialCopy(imported, merged)
 			}
 			if imported.isComplete && f.mergeCopy(now, imported, merged) {
-				c.revokeConfirmations(imported, ^f.bit)
 				c.limitImport(now, imported)
 			}
 		}
@@ -469,13 +469,24 @@ func (f *Feed) receiveCopy(now fabric.Instant, records []fabric.Address) {
 }
 
 func (f *Feed) mergeCopy(now fabric.Instant, imported *Import, records []fabric.Address) (hasChanged bool) {
-	c := f.client
+	c, isUntracked := f.client, false
 	for index := range records {
-		if record := &records[index]; f.mergeAddress(now, imported, record, true) {
+		switch record := &records[index]; {
+		case !f.mergeAddress(now, imported, record, true):
+			if !c.isBehind(imported) {
+				f.recordLoser(&imported.Segment, record)
+			}
+		case imported.partial != nil && imported.confirmed&^f.bit != 0 && imported.confirmed&^imported.subscribed == 0 &&
+			c.pending.count < c.config.Parameters.MaxPendingCount/2:
+			// Most such records are in flight from the other feeds. Without a confirmation the whole partial table would be copied.
+			c.addPending(imported, record, imported.subscribed&^f.bit)
 			hasChanged = true
-		} else if !c.isBehind(imported) {
-			f.recordLoser(&imported.Segment, record)
+		default:
+			hasChanged, isUntracked = true, true
 		}
+	}
+	if isUntracked {
+		c.revokeConfirmations(imported, ^f.bit)
 	}
 	return hasChanged
 }

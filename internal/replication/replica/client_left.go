@@ -22,9 +22,12 @@ type leftTable struct {
 // leftTables is in the order of leaving. A table stays until the watermark passes it, or the switch has the whole tenant segment again.
 type leftTables struct {
 	tables []*leftTable
-	// union is the last result of getUnion that had several parts, and unionDigest the sum of their root digests.
-	union       *Table
-	unionDigest uint64
+	// union is the last result of findCopy that had several parts. keptDigest is the sum of the root digests of its left tables, and
+	// currentDigest that of its import.
+	union                     *Table
+	keptDigest, currentDigest uint64
+	// hasRequest means that a request has arrived since then. An answer needs no later change of the import, because that is pending.
+	hasRequest bool
 }
 
 // add keeps records, which imported has held.
@@ -36,34 +39,6 @@ func (left *leftTables) add(imported *Import, records table.Segment) {
 
 func (left *leftTables) deleteFunc(shouldDelete func(*leftTable) bool) {
 	left.tables, left.union = slices.DeleteFunc(left.tables, shouldDelete), nil
-}
-
-// getUnion returns a table with the records of current, which may be nil, and of each left table of vni. It returns nil if there is neither.
-func (left *leftTables) getUnion(vni fabric.VNI, current *Table) *Table {
-	var parts []*Table
-	var digest uint64
-	addPart := func(part *Table) { parts, digest = append(parts, part), digest+part.GetRootDigest() }
-	for _, kept := range left.tables {
-		if kept.VNI() == vni {
-			addPart(&kept.Table)
-		}
-	}
-	if len(parts) == 0 {
-		return current
-	}
-	if current != nil {
-		addPart(current)
-	}
-	if len(parts) == 1 {
-		return parts[0]
-	}
-	if left.union == nil || left.union.VNI() != vni || left.unionDigest != digest {
-		left.union, left.unionDigest = &Table{Segment: table.NewSegment(vni)}, digest
-		for _, part := range parts {
-			mergeTable(&left.union.Segment, &part.Segment)
-		}
-	}
-	return left.union
 }
 
 // mergeTable merges every record of source into target.
@@ -92,19 +67,68 @@ func (f *Feed) appendLeftOffers(offers []wire.SegmentDigest) []wire.SegmentDiges
 	}
 	slices.Sort(vnis)
 	for _, vni := range slices.Compact(vnis) {
-		offers = append(offers, f.client.left.findCopy(vni, f.client.host.FindImport(vni)).summarize())
+		offers = append(offers, f.summarizeCopy(vni, f.client.host.FindImport(vni)))
 	}
 	return offers
 }
 
-// findCopy returns what the offers and answers of vni describe, or nil. A later offer replaces an earlier one, so each covers
-// imported, which may be nil, and the left tables.
-func (left *leftTables) findCopy(vni fabric.VNI, imported *Import) *Table {
-	switch {
-	case imported == nil || !imported.isComplete:
-		return left.getUnion(vni, nil)
-	case imported.partial != nil:
-		return left.getUnion(vni, &imported.Table)
+// isNeededBy reports whether the reflector of f may lack a record of kept, or was offered it.
+func (kept *leftTable) isNeededBy(f *Feed) bool {
+	return kept.holders&(f.flushed|f.bit) == 0 || kept.offered&f.bit != 0
+}
+
+// listCopyParts returns what the offers and answers of vni describe. A later offer replaces an earlier one, so each covers
+// the left tables that the reflector needs, and the table of imported. imported and current may be nil.
+func (f *Feed) listCopyParts(vni fabric.VNI, imported *Import) (kept []*Table, current *Table) {
+	if imported != nil && imported.isComplete {
+		if current = &imported.Table; imported.partial == nil {
+			return nil, current
+		}
 	}
-	return &imported.Table
+	for _, left := range f.client.left.tables {
+		if left.VNI() == vni && left.isNeededBy(f) {
+			kept = append(kept, &left.Table)
+		}
+	}
+	return kept, current
+}
+
+// summarizeCopy counts a record that is in several parts once for each.
+func (f *Feed) summarizeCopy(vni fabric.VNI, imported *Import) wire.SegmentDigest {
+	parts, current := f.listCopyParts(vni, imported)
+	summary := wire.SegmentDigest{VNI: vni}
+	if current != nil {
+		summary = current.summarize()
+	}
+	for _, part := range parts {
+		summary.RecordCount, summary.Digest = summary.RecordCount+uint32(part.CountRecords()), summary.Digest+part.GetRootDigest()
+	}
+	return summary
+}
+
+// findCopy returns a table with the records of listCopyParts, or nil if there is no part.
+func (f *Feed) findCopy(vni fabric.VNI, imported *Import) *Table {
+	parts, current := f.listCopyParts(vni, imported)
+	switch {
+	case len(parts) == 0:
+		return current
+	case len(parts) == 1 && current == nil:
+		return parts[0]
+	}
+	var keptDigest, currentDigest uint64
+	for _, part := range parts {
+		keptDigest += part.GetRootDigest()
+	}
+	if current != nil {
+		parts, currentDigest = append(parts, current), current.GetRootDigest()
+	}
+	left := &f.client.left
+	if left.union == nil || left.union.VNI() != vni || left.keptDigest != keptDigest || left.hasRequest && left.currentDigest != currentDigest {
+		left.union, left.keptDigest, left.currentDigest = &Table{Segment: table.NewSegment(vni)}, keptDigest, currentDigest
+		for _, part := range parts {
+			mergeTable(&left.union.Segment, &part.Segment)
+		}
+	}
+	left.hasRequest = false
+	return left.union
 }

@@ -19,7 +19,7 @@ func (f *Feed) findHolder(imported *Import) (holder *Feed) {
 	}
 	holders := imported.confirmed & imported.subscribed &^ f.bit
 	for _, kept := range c.left.tables {
-		if kept.VNI() == imported.VNI() {
+		if kept.VNI() == imported.VNI() && kept.isNeededBy(f) {
 			holders &= kept.holders
 		}
 	}
