@@ -3,15 +3,17 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 // A switch that imports a tenant segment on demand gets only the changes that it would keep: those of the keys that it has asked
 // for or been answered with and of their IPs, those of its racks, those that give a rack its first address, and every binding.
 
-// maxFilterSize bounds the memory of one filter to about 20 MB.
+// maxFilterSize bounds the memory of one filter to about 8 MB.
 const maxFilterSize = 1 << 20
 
 // The bounds of filteredKeys.cells, which takes up to 16 MB.
@@ -20,11 +22,11 @@ const minCellCount, maxCellCount = 1 << 6, 1 << 22
 // maxRehashedCount bounds the keys that one step moves to larger cells.
 const maxRehashedCount = 1 << 16
 
-// keyHash stands for a MAC or an IPv4 address of one tenant segment. A collision costs one needless change.
+// keyHash stands for a MAC or an IPv4 address of one tenant segment. It is never zero. A collision costs one needless change.
 type keyHash uint32
 
 func hashMACKey(vni fabric.VNI, mac fabric.MAC) keyHash {
-	return keyHash((uint64(mac) + uint64(vni)*hashMultiplier) * hashMultiplier >> 32)
+	return max(1, keyHash((uint64(mac)+uint64(vni)*hashMultiplier)*hashMultiplier>>32))
 }
 
 func hashIPKey(vni fabric.VNI, ip fabric.IPv4) keyHash { return hashMACKey(vni, 1<<48|fabric.MAC(ip)) }
@@ -85,7 +87,7 @@ func (keys *filteredKeys) grow(peers []*Peer) {
 	*keys = filteredKeys{cells: make([]keyHolders, cellCount)}
 	for _, p := range peers {
 		for filter := range p.partial.filters.Values() {
-			for key := range filter.keys {
+			for key := range filter.keys.listKeys() {
 				keys.add(key, p.slot)
 			}
 		}
@@ -105,21 +107,29 @@ func (keys *filteredKeys) findGroups(record *fabric.Address) slotGroups {
 }
 
 // keyFilter holds the keys of one such import. A key that enters a filter after its change is followed by an answer.
-type keyFilter struct{ keys map[keyHash]bool }
+type keyFilter struct{ keys keySet }
 
 func (filter *keyFilter) contains(record *fabric.Address) bool {
-	return filter.keys[hashMACKey(record.VNI, record.MAC)] || record.IP != 0 && filter.keys[hashIPKey(record.VNI, record.IP)]
+	return filter.keys.contains(hashMACKey(record.VNI, record.MAC)) || record.IP != 0 && filter.keys.contains(hashIPKey(record.VNI, record.IP))
 }
 
-func (partial *partialSession) addKey(filter *keyFilter, key keyHash) {
-	s, count := partial.peer.server, len(filter.keys)
-	filter.keys[key] = true
-	switch {
-	case len(filter.keys) == count:
-	case s.filteredKeys.keyCount >= len(s.filteredKeys.cells) && len(s.filteredKeys.cells) < maxCellCount:
-		s.filteredKeys.grow(s.peers)
-	default:
-		s.filteredKeys.add(key, partial.peer.slot)
+// addKeys overlaps the cache misses of keys.
+func (partial *partialSession) addKeys(filter *keyFilter, keys []keyHash) {
+	s, shared := partial.peer.server, &partial.peer.server.filteredKeys
+	for batch := range slices.Chunk(keys, table.PrefetchBatchSize) {
+		if shared.keyCount >= len(shared.cells) && len(shared.cells) < maxCellCount {
+			shared.grow(s.peers)
+		}
+		filter.keys.reserve(filter.keys.count + len(batch))
+		for _, key := range batch {
+			filter.keys.prefetch(key)
+			table.Prefetch(shared.getCell(key))
+		}
+		for _, key := range batch {
+			if filter.keys.add(key) {
+				shared.add(key, partial.peer.slot)
+			}
+		}
 	}
 }
 
@@ -129,8 +139,16 @@ func (partial *partialSession) deleteFilter(vni fabric.VNI) {
 	if filter == nil {
 		return
 	}
-	for key := range filter.keys {
-		partial.peer.server.filteredKeys.remove(key)
+	shared := &partial.peer.server.filteredKeys
+	for batch := range slices.Chunk(filter.keys.slots, table.PrefetchBatchSize) {
+		for _, key := range batch {
+			table.Prefetch(shared.getCell(key))
+		}
+		for _, key := range batch {
+			if key != 0 {
+				shared.remove(key)
+			}
+		}
 	}
 	partial.filters.Delete(vni)
 	partial.peer.stream.recordFilter(vni, false)
@@ -166,7 +184,9 @@ func (partial *partialSession) resetFilter(vni fabric.VNI) {
 	filter := cmp.Or(partial.filters.Get(vni), &keyFilter{})
 	partial.deleteFilter(vni)
 	// Most of the keys usually return.
-	filter.keys = make(map[keyHash]bool, len(filter.keys))
+	count := filter.keys.count
+	filter.keys = keySet{}
+	filter.keys.reserve(count)
 	partial.filters.Set(vni, filter)
 	partial.peer.stream.recordFilter(vni, true)
 }
@@ -177,20 +197,20 @@ func (partial *partialSession) addToFilter(keys *wire.Keys, found *foundRecords)
 	if filter == nil {
 		return
 	}
+	hashes := make([]keyHash, 0, len(keys.MACs)+len(keys.IPs)+2*(len(found.addresses)+len(found.owners)))
 	for _, mac := range keys.MACs {
-		partial.addKey(filter, hashMACKey(vni, mac))
+		hashes = append(hashes, hashMACKey(vni, mac))
 	}
 	for _, ip := range keys.IPs {
-		partial.addKey(filter, hashIPKey(vni, ip.ToIPv4()))
+		hashes = append(hashes, hashIPKey(vni, ip.ToIPv4()))
 	}
 	for _, records := range [...][]fabric.Address{found.addresses, found.owners} {
 		for index := range records {
-			partial.addKey(filter, hashMACKey(vni, records[index].MAC))
 			// A guest that sends to this MAC may have it as the owner of that IP.
-			partial.addKey(filter, hashIPKey(vni, records[index].IP))
+			hashes = append(hashes, hashMACKey(vni, records[index].MAC), hashIPKey(vni, records[index].IP))
 		}
 	}
-	if len(filter.keys) > maxFilterSize {
+	if partial.addKeys(filter, hashes); filter.keys.count > maxFilterSize {
 		partial.deleteFilter(vni)
 	}
 }

@@ -208,11 +208,7 @@ func (partial *partialSession) sendPartialAnswer(request *transfer) (cost int) {
 		partial.resetFilter(request.vni)
 	}
 	partial.deleteSelection(request.vni)
-	var local []fabric.Address
-	for _, rack := range p.Racks.List() {
-		local = segment.AppendAtRack(local, rack)
-	}
-	found := findRecords(&segment.Segment, &keys, local)
+	found := findRecords(&segment.Segment, &keys, &p.Racks)
 	selected := Table{Segment: table.BuildSegment(request.vni, found.addresses, found.owners)}
 	for _, record := range found.bindings {
 		selected.MergeBinding(&record)
@@ -228,7 +224,7 @@ func (partial *partialSession) sendPartialAnswer(request *transfer) (cost int) {
 	if partial.policy.IsOnDemand {
 		s.vacancies.add(request.vni)
 	}
-	return segmentCost + len(keys.MACs) + len(keys.IPs) + len(local) + len(racks)/segmentCost
+	return segmentCost + len(keys.MACs) + len(keys.IPs) + len(found.addresses) + len(racks)/segmentCost
 }
 
 // foundRecords is in the order of an answer: each record's key follows from the request or from an earlier record.
@@ -239,13 +235,9 @@ type foundRecords struct {
 	owners []fabric.Address
 }
 
-// findRecords returns addresses and the addresses of keys, the bindings of keys and of all those addresses, and their owners.
-func findRecords(segment *table.Segment, keys *wire.Keys, addresses []fabric.Address) (found foundRecords) {
-	for _, mac := range keys.MACs {
-		if record, isKnown := segment.Get(mac); isKnown {
-			addresses = append(addresses, record)
-		}
-	}
+// findRecords returns the addresses of racks and of keys, the bindings of keys and of all those addresses, and their owners.
+func findRecords(segment *table.Segment, keys *wire.Keys, racks *table.RackSet) (found foundRecords) {
+	addresses := segment.ListSelected(racks, keys.MACs)
 	for _, ip := range keys.IPs {
 		addresses = segment.AppendOwners(addresses, ip.ToIPv4())
 	}
@@ -278,7 +270,7 @@ func (partial *partialSession) answerLookup(keys *wire.Keys) {
 	p.stream.stateWatermark()
 	var found foundRecords
 	if segment := s.GetTable(keys.VNI); segment != nil {
-		found = findRecords(segment, keys, nil)
+		found = findRecords(segment, keys, &table.RackSet{})
 	}
 	partial.addToFilter(keys, &found)
 	for _, batch := range [...]changeBatch{

@@ -48,6 +48,19 @@ func (p *Prefetcher) Flush() {
 	p.count = 0
 }
 
+// prefetchBatch overlaps the cache misses of the batch of hashes that starts at index, if one does.
+func (s *Segment) prefetchBatch(index, count int, getHash func(index int) uint64) {
+	if index%PrefetchBatchSize != 0 || count == 1 {
+		return
+	}
+	var prefetcher Prefetcher
+	for end := min(count, index+PrefetchBatchSize); index < end; index++ {
+		prefetcher.lookups[prefetcher.count].segment, prefetcher.lookups[prefetcher.count].hash = s, getHash(index)
+		prefetcher.count++
+	}
+	prefetcher.Flush()
+}
+
 // prefetchRadius is in entries. The error of estimateIndex has a standard deviation of 3 to 4.
 const prefetchRadius = 6
 

@@ -27,16 +27,21 @@ func (list *hashList) isOvergrown() bool { return len(list.hashes) > 2*list.coun
 func (s *Segment) compactHashes(list *hashList, isMember func(*entry) bool) {
 	slices.Sort(list.hashes)
 	if len(list.hashes) > list.count {
-		list.hashes = slices.Clone(slices.DeleteFunc(slices.Compact(list.hashes), func(hash uint64) bool {
-			b, index, isFound := s.search(hash)
-			return !isFound || !isMember(&b.entries[index])
-		}))
+		hashes, members := slices.Compact(list.hashes), make([]uint64, 0, list.count)
+		for position, hash := range hashes {
+			s.prefetchBatch(position, len(hashes), func(index int) uint64 { return hashes[index] })
+			if b, index, isFound := s.search(hash); isFound && isMember(&b.entries[index]) {
+				members = append(members, hash)
+			}
+		}
+		list.hashes = members
 	}
 }
 
 // appendHashes requires that the table has a record for each of hashes.
 func (s *Segment) appendHashes(records []fabric.Address, hashes []uint64) []fabric.Address {
-	for _, hash := range hashes {
+	for position, hash := range hashes {
+		s.prefetchBatch(position, len(hashes), func(index int) uint64 { return hashes[index] })
 		b, index, _ := s.search(hash)
 		records = append(records, fabric.Address{})
 		s.unpack(&b.entries[index], &records[len(records)-1])
