@@ -32,15 +32,49 @@ type pacer struct {
 	// completedCounts holds the sum of vmTable.completedCount at the start of each ackInterval, oldest first. The last is from sampledAt.
 	completedCounts [3]int
 	sampledAt       fabric.Instant
+	// lostCount estimates the announcements in flight that get no ack before their retry. That follows the first announcement of every
+	// other VM of the rack, so they must not fill the window.
+	lostCount int
+	sample    lossSample
+}
+
+// lossSample is one bulk announcement. If it has an ack after learningTime, the earlier ones that have none count as lost.
+type lossSample struct {
+	// rack is nil while there is no sample.
+	rack   *rack
+	slot   slot
+	sentAt fabric.Instant
+	// sentCount is the result of countSent at sentAt.
+	sentCount int
+}
+
+// countSent returns the number of announcements that have ever been in flight, and of those that are no longer.
+func (announcer *announcer) countSent() (sentCount, completedCount int) {
+	for index := range announcer.host.racks {
+		vms := &announcer.host.racks[index].vms
+		sentCount, completedCount = sentCount+vms.completedCount+vms.inFlightCount, completedCount+vms.completedCount
+	}
+	return sentCount, completedCount
+}
+
+// updateLostCount evaluates the sample once it is due.
+func (p *pacer) updateLostCount(now fabric.Instant, inFlightCount, sentCount int) {
+	if sample := p.sample; sample.rack != nil && now.Sub(sample.sentAt) >= learningTime {
+		if entries := sample.rack.vms.entries; int(sample.slot) < len(entries) && entries[sample.slot].phase != phaseInFlight {
+			p.lostCount = max(p.lostCount, inFlightCount-(sentCount-sample.sentCount))
+		}
+		p.sample = lossSample{}
+	}
+	p.lostCount = min(p.lostCount, inFlightCount, maxInFlight)
 }
 
 // exceedsWindow reports whether more announcements are in flight than the fabric has acknowledged in about 500 ms. Each reflector merges those of
 // all processes, so fixed windows would together queue for longer than every timeout (journal/cold-start-at-the-target.md). On a saturated host, acks are late at any rate.
 func (announcer *announcer) exceedsWindow(now fabric.Instant) bool {
-	p, inFlightCount, completedCount := &announcer.pacer, announcer.countInFlight(), 0
-	for index := range announcer.host.racks {
-		completedCount += announcer.host.racks[index].vms.completedCount
-	}
+	p, inFlightCount := &announcer.pacer, announcer.countInFlight()
+	sentCount, completedCount := announcer.countSent()
+	p.updateLostCount(now, inFlightCount, sentCount)
+	inFlightCount -= p.lostCount
 	if elapsed := now.Sub(p.sampledAt); elapsed > learningTime {
 		p.completedCounts, p.sampledAt = [...]int{completedCount, completedCount, completedCount}, now
 	} else if elapsed >= ackInterval {
@@ -85,7 +119,12 @@ func (announcer *announcer) getCongestedBudget(now fabric.Instant) int {
 // runBulkTimers is one turn of rack, and returns its cost.
 func (announcer *announcer) runBulkTimers(now fabric.Instant, rack *rack, budget int) (cost int) {
 	for cost < min(rackStepBudget, budget) && rack.bulk.getDeadline() <= now {
-		cost += announcer.runTimer(now, rack, rack.bulk.pop())
+		due := rack.bulk.pop()
+		inFlightCount := rack.vms.inFlightCount
+		if cost += announcer.runTimer(now, rack, due); announcer.pacer.sample.rack == nil && rack.vms.inFlightCount > inFlightCount {
+			sentCount, _ := announcer.countSent()
+			announcer.pacer.sample = lossSample{rack, due.slot, now, sentCount}
+		}
 	}
 	return cost
 }

@@ -55,3 +55,19 @@ func TestBulkWindowFollowsTheRateOfAcks(t *testing.T) {
 		}
 	}
 }
+
+func TestLostAnnouncementsDoNotFillTheWindow(t *testing.T) {
+	const rackCount, vmCount = 4, 10_000
+	f := newFixture(t, makeUnmanagedRacks(rackCount, vmCount)...)
+	f.host.AnnounceAll(f.Now)
+	// The fabric loses one second of announcements at its full rate, and acknowledges every other at once.
+	for step := range int(12 * time.Second / bulkStepInterval) {
+		f.RunFor(bulkStepInterval)
+		if outputs := f.TakeOutputs(); step < 100 || step >= 300 {
+			f.acceptFrames(outputs...)
+		}
+	}
+	if _, count := f.host.announcer.countSent(); count < rackCount*vmCount {
+		t.Errorf("%d announcements have an ack, expected %d", count, rackCount*vmCount)
+	}
+}
