@@ -61,6 +61,15 @@ sent after the offer has arrived, and the switch's own marker takes effect only 
 | Compare the records of the switch's racks | the reflector must collect and hash them, which costs as much as merging the copy |
 | A digest per rack | under load nearly every large rack has a change in flight |
 
-In the timed simulation the reflector then served after 2.3 s, with no copy from a switch.
+In the timed simulation the reflector then served after 2.3 s, with no copy from a switch. But its own answers to those switches followed, and three more causes made it copy up to 620,000 records afterwards:
+
+- **An answer's record revoked every other holder,** although it was only in flight from them. In a partial table it is now a pending change.
+- **A partial answer took 1.3 µs per key,** or 3 on processes, in steps of 35,000 keys, which suspended its sessions. The key filter is now a set whose slots are prefetched, as are the records, and
+  those of the switch's racks are collected once. `BenchmarkPartialAnswer`: 1,338 and then 529 ns. Keeping the records of a switch's own racks out of its filter would save most of the rest, but each change
+  would then need its former rack and the other owners of its IP.
+- **A copy included every left table,** and their union was rebuilt for each chunk after any change. A switch stalled for about 1 s. An offer now adds the digests of the parts, an answer builds the union once, and both omit
+  a left table that the reflector or one that it has flushed holds.
+
+With those the reflector received 1.0 times the table, served after 1.2 s, and suspended no session.
 
 **What remains:** a comparison confirms a holder only if no change is in flight. So a partial table that was last compared under load may have none, and is then pulled whole.

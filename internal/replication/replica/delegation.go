@@ -23,9 +23,15 @@ func (f *Feed) findHolder(imported *Import) (holder *Feed) {
 			holders &= kept.holders
 		}
 	}
+	// The reflector's component is outdated after its own stall, so it only orders the candidates.
+	getPreference := func(other *Feed) int {
+		if slices.Contains(f.component, other.id) {
+			return int(Active) + 1 + int(other.rank)
+		}
+		return int(other.rank)
+	}
 	for _, other := range c.feeds {
-		isReachable := other.isIntroduced && !other.isSuspended && (!f.hasComponent || slices.Contains(f.component, other.id))
-		if holders&other.bit != 0 && isReachable && (holder == nil || other.rank > holder.rank) {
+		if holders&other.bit != 0 && other.isIntroduced && (holder == nil || getPreference(other) > getPreference(holder)) {
 			holder = other
 		}
 	}
