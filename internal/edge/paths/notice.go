@@ -55,7 +55,7 @@ func (notices *failureNotices) sendFailureNotice(now fabric.Instant) {
 func (notices *failureNotices) receiveFailureNotice(now fabric.Instant, suspect fabric.RouterID) {
 	s := notices.selector
 	if t, r := &s.topology, s.topology.remotes.Get(suspect); r != nil && r.IsReachable() && !t.hasView {
-		t.reachable = fabric.SubtractSorted(t.reachable, []fabric.RouterID{suspect})
+		t.unsettled = append(t.unsettled, suspect)
 		s.topology.setReachable(now, r, false)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/link/bfd"
+	"bilvane.example/evpn/internal/link/linkstate"
 )
 
 // A reflector that is regaining its sessions reports most of the fabric as unreachable. If every switch
@@ -31,36 +32,42 @@ func (held heldReturn) isDue(now fabric.Instant) bool {
 	return now >= held.dueAt || held.remote.tunnel.isVerified
 }
 
-// holdReturns returns heard without the switches that must still wait.
-func (topology *topology) holdReturns(now fabric.Instant, heard []fabric.RouterID) []fabric.RouterID {
-	added, previous := fabric.SubtractSorted(heard, topology.reachable), topology.returns
+// holdReturns returns added without the switches that must still wait.
+func (topology *topology) holdReturns(now fabric.Instant, added []*Remote) []*Remote {
+	previous := topology.returns
 	if topology.returns = nil; len(added) > maxHeldReturns {
-		return heard
+		return added
 	}
-	var waiting []fabric.RouterID
-	for _, id := range added {
-		held := heldReturn{topology.getOrCreateRemote(id), now.Add(ReturnDelay)}
-		if index := slices.IndexFunc(previous, func(other heldReturn) bool { return other.remote == held.remote }); index >= 0 {
+	return slices.DeleteFunc(added, func(r *Remote) bool {
+		held := heldReturn{r, now.Add(ReturnDelay)}
+		if index := slices.IndexFunc(previous, func(other heldReturn) bool { return other.remote == r }); index >= 0 {
 			held = previous[index]
 		}
-		if held.remote.reachability == withdrawn && !held.isDue(now) {
-			topology.returns, waiting = append(topology.returns, held), append(waiting, id)
+		isHeld := r.reachability == withdrawn && !held.isDue(now)
+		if isHeld {
+			topology.returns = append(topology.returns, held)
 		}
-	}
-	if len(waiting) == 0 {
-		return heard
-	}
-	return fabric.SubtractSorted(heard, waiting)
+		return isHeld
+	})
 }
 
 // HasView reports whether some reflector's reachable set counts.
 func (s *Selector) HasView() bool { return s.topology.hasView }
 
-// SetView takes the sorted list of the switches that the reflectors hear, which the caller must not modify
-// afterwards. Without HasView the last known reachability stays.
+// SetView takes the sorted list of the switches that the reflectors hear. Without HasView the last known reachability stays.
 func (s *Selector) SetView(now fabric.Instant, heard []fabric.RouterID, hasView bool) {
-	s.topology.heard, s.topology.hasView = heard, hasView
-	s.topology.updateReachability(now, false)
+	var added, removed []fabric.RouterID
+	if s.topology.hasView = hasView; hasView {
+		added, removed = fabric.SubtractSorted(heard, s.topology.heard), fabric.SubtractSorted(s.topology.heard, heard)
+	}
+	s.ChangeView(now, added, slices.Clone(removed))
+}
+
+// ChangeView adds and removes switches of the last SetView. Both lists are sorted.
+func (s *Selector) ChangeView(now fabric.Instant, added, removed []fabric.RouterID) {
+	t := &s.topology
+	t.heard, t.unsettled = linkstate.UpdateSorted(t.heard, added, removed), append(append(t.unsettled, added...), removed...)
+	t.updateReachability(now, false)
 }
 
 // AdvanceRemovals ends the wait of a mass removal or of a return, and returns the next deadline.
@@ -86,25 +93,38 @@ func (topology *topology) updateReachability(now fabric.Instant, areRemovalsDue 
 		topology.removalsDueAt, topology.returns = 0, nil
 		return
 	}
-	heard := topology.holdReturns(now, topology.heard)
-	added, removed := fabric.SubtractSorted(heard, topology.reachable), fabric.SubtractSorted(topology.reachable, heard)
-	for _, id := range added {
-		topology.setReachable(now, topology.getOrCreateRemote(id), true)
+	var added, removed []*Remote
+	slices.Sort(topology.unsettled)
+	for _, id := range slices.Compact(topology.unsettled) {
+		switch r, isHeard := topology.getOrCreateRemote(id), fabric.ContainsSorted(topology.heard, id); {
+		case r == topology.self || r.IsReachable() == isHeard:
+		case isHeard:
+			added = append(added, r)
+		default:
+			removed = append(removed, r)
+		}
+	}
+	topology.unsettled = nil
+	for _, r := range topology.holdReturns(now, added) {
+		topology.setReachable(now, r, true)
+	}
+	for _, held := range topology.returns {
+		topology.unsettled = append(topology.unsettled, held.remote.ID)
 	}
 	if !areRemovalsDue && (len(removed) > MassRemovalCount || len(removed) > residualRemovalCount && topology.removalsDueAt != 0) {
-		topology.reachable, topology.removalsDueAt = fabric.MergeSorted(topology.reachable, added), cmp.Or(topology.removalsDueAt, now.Add(MassRemovalDelay))
+		topology.removalsDueAt = cmp.Or(topology.removalsDueAt, now.Add(MassRemovalDelay))
+		for _, r := range removed {
+			topology.unsettled = append(topology.unsettled, r.ID)
+		}
 		return
 	}
-	topology.reachable, topology.removalsDueAt = heard, 0
-	for _, id := range removed {
-		topology.setReachable(now, topology.getOrCreateRemote(id), false)
+	topology.removalsDueAt = 0
+	for _, r := range removed {
+		topology.setReachable(now, r, false)
 	}
 }
 
 func (topology *topology) setReachable(now fabric.Instant, r *Remote, isReachable bool) {
-	if r == topology.self {
-		return
-	}
 	t := &r.tunnel
 	r.reachability, t.isVerified = withdrawn, false
 	if isReachable {

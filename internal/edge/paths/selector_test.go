@@ -2,6 +2,7 @@ package paths
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -126,4 +127,23 @@ func TestReachabilityStaysWithoutView(t *testing.T) {
 	s.SetView(now, heard[:1], true)
 	s.SetView(now, nil, false)
 	expectNextHops(t, s, "without a reflector", 2)
+}
+
+func TestChangeOfViewDoesNotCopyTheView(t *testing.T) {
+	const switchCount, changeCount = 6000, 100
+	s, now, heard := newTestSelector(switchCount)
+	attachSwitches(s, now, 2, 3)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for index := range changeCount {
+		s.ChangeView(now, nil, heard[index:][:1])
+		s.ChangeView(now, heard[index:][:1], nil)
+		now = now.Add(ReturnDelay)
+	}
+	runtime.ReadMemStats(&after)
+	if size := (after.TotalAlloc - before.TotalAlloc) / changeCount; size > switchCount/4 {
+		t.Errorf("a withdrawal and a return allocate %d bytes in a view of %d switches", size, switchCount)
+	}
+	s.ChangeView(now, nil, heard[1:2])
+	expectNextHops(t, s, "after the last withdrawal", 2)
 }

@@ -15,11 +15,11 @@ type topology struct {
 	// remoteList holds the other switches in the order in which they became known.
 	remoteList []*Remote
 	self       *Remote
-	// heard and HasView are the arguments of the last SetView.
+	// heard is the sorted list of the switches that the reflectors heard at the last time of hasView.
 	heard   []fabric.RouterID
 	hasView bool
-	// reachable is the sorted list of the switches that count as reachable. It is replaced rather than modified.
-	reachable []fabric.RouterID
+	// unsettled has at least each switch whose IsReachable disagrees with heard.
+	unsettled []fabric.RouterID
 	// removalsDueAt is zero unless switches that are not heard still count as reachable.
 	removalsDueAt fabric.Instant
 	// returns holds the withdrawn switches that are heard again, and do not count yet.

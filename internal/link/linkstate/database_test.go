@@ -1,6 +1,7 @@
 package linkstate
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -80,5 +81,66 @@ func TestOnlyTwoReflectorsRelayBetweenAPairWithoutASession(t *testing.T) {
 	}
 	if expected := (ids{2, 5, 6}); !slices.Equal(relayers, expected) {
 		t.Errorf("the relayers from 1 to 4 are %v, expected %v: those up to the second prompt one after 4", relayers, expected)
+	}
+}
+
+// A database that has seen other records before must give the view of a new one.
+func TestViewDependsOnlyOnTheLatestRecords(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	drawIDs := func(first, count int, share float64) (ids []fabric.RouterID) {
+		for id := first; id < first+count; id++ {
+			if random.Float64() < share {
+				ids = append(ids, fabric.RouterID(id))
+			}
+		}
+		return ids
+	}
+	database := NewDatabase(1)
+	for step := range 2000 {
+		id, switchCount := fabric.RouterID(1+random.IntN(5)), []int{8, 3 * maxInPlaceChanges}[random.IntN(2)]
+		if id != 1 && random.IntN(10) == 0 {
+			database.DeleteAdjacency(id)
+		} else {
+			database.SetAdjacency(&wire.Adjacency{
+				Reflector: id, Reflectors: drawIDs(1, 5, 0.6), Switches: drawIDs(10, switchCount, 0.5),
+				Lagging: drawIDs(1, switchCount, 0.3), Missing: drawIDs(10, switchCount, 0.3),
+			})
+		}
+		previous, previousCopy := database.Reachable, slices.Clone(database.Reachable)
+		database.Update()
+		expected := NewDatabase(1)
+		for adjacency := range database.ListAdjacencies() {
+			expected.SetAdjacency(adjacency)
+		}
+		expected.Update()
+		if !slices.Equal(database.Reachable, expected.Reachable) || !slices.Equal(database.Missing, expected.Missing) || !slices.Equal(previous, previousCopy) {
+			t.Fatalf("step %d gives %+v, expected %+v and an unchanged previous list", step, database.View, expected.View)
+		}
+	}
+}
+
+// BenchmarkFlappingSession has the mesh of the target, in which one reflector at a time loses one of its 375 switches.
+func BenchmarkFlappingSession(b *testing.B) {
+	const reflectorCount, switchCount = 48, 6000
+	records := make([]wire.Adjacency, reflectorCount)
+	database := NewDatabase(1)
+	for index := range records {
+		record := &records[index]
+		record.Reflector = fabric.RouterID(1 + index)
+		for id := range fabric.RouterID(reflectorCount + switchCount) {
+			if id < reflectorCount {
+				record.Reflectors = append(record.Reflectors, 1+id)
+			} else if (int(id)+reflectorCount-index)%reflectorCount < 3 {
+				record.Switches = append(record.Switches, 1+id)
+			}
+		}
+		database.SetAdjacency(record)
+	}
+	b.ReportAllocs()
+	for step := 0; b.Loop(); step++ {
+		record, lostIndex := records[step%reflectorCount], step%300
+		record.Missing, record.Switches = record.Switches[lostIndex:][:1], slices.Delete(slices.Clone(record.Switches), lostIndex, lostIndex+1)
+		database.SetAdjacency(&record)
+		database.Update()
 	}
 }

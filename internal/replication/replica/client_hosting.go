@@ -11,7 +11,7 @@ import (
 // hostingRacks holds the racks in which some reflector has a live address of a partial import. The change of an
 // unresolved key shows the new rack and not the old one, so only a reflector removes a rack, and only for itself.
 type hostingRacks struct {
-	// racks is in ascending order.
+	// racks is in ascending order. A rack without feeds stays until the next list, because large tenant segments vacate and refill racks all the time.
 	racks []hostingRack
 	// version rises with each change of the set.
 	version uint32
@@ -32,6 +32,8 @@ func (h *hostingRacks) add(bit feedMask, rack fabric.RackID) {
 	index, isFound := h.search(rack)
 	if !isFound {
 		h.racks = slices.Insert(h.racks, index, hostingRack{id: rack})
+	}
+	if h.racks[index].feeds == 0 {
 		h.version++
 	}
 	h.racks[index].feeds |= bit
@@ -67,15 +69,12 @@ func (f *Feed) renewHostingRacks() {
 func (h *hostingRacks) remove(bit feedMask, racks []fabric.RackID) {
 	for _, rack := range racks {
 		if index, isFound := h.search(rack); isFound {
+			if h.racks[index].feeds == bit {
+				h.version++
+			}
 			h.racks[index].feeds &^= bit
 		}
 	}
-	h.deleteUnlisted()
-}
-
-func (h *hostingRacks) deleteUnlisted() {
-	h.racks = slices.DeleteFunc(h.racks, func(known hostingRack) bool { return known.feeds == 0 })
-	h.version++
 }
 
 // replace makes the racks of message those of the feed of bit, within the bounds of message.
@@ -96,8 +95,8 @@ func (h *hostingRacks) replace(bit feedMask, message *wire.HostingRacks) {
 	for _, rack := range listed {
 		merged = append(merged, hostingRack{rack, bit})
 	}
-	h.racks = merged
-	h.deleteUnlisted()
+	h.racks = slices.DeleteFunc(merged, func(known hostingRack) bool { return known.feeds == 0 })
+	h.version++
 }
 
 // GetHostingVersion returns a value that changes whenever the result of AppendHostingRacks does.
@@ -111,7 +110,14 @@ func (imported *Import) GetHostingVersion() uint32 {
 // AppendHostingRacks appends the racks that the reflectors have listed for a partial import. Those of its table may be missing.
 func (imported *Import) AppendHostingRacks(racks []fabric.RackID) []fabric.RackID {
 	if imported.IsPartial() {
-		for _, known := range imported.partial.hosting.racks {
+		return imported.partial.hosting.appendListed(racks)
+	}
+	return racks
+}
+
+func (h *hostingRacks) appendListed(racks []fabric.RackID) []fabric.RackID {
+	for _, known := range h.racks {
+		if known.feeds != 0 {
 			racks = append(racks, known.id)
 		}
 	}
