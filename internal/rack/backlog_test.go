@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/rack/racktest"
 )
 
 // addMove makes the managed VM with index arrive in the rack with rackIndex by a migration.
@@ -83,7 +85,7 @@ func TestBurstOfMovesDoesNotDelayAnotherTenant(t *testing.T) {
 // Both processes see the same congestion.
 func TestThrottlesOfTwoProcessesConverge(t *testing.T) {
 	const capacity = 2000
-	limiters, host, now := [2]throttle{{rate: 200}, {rate: 1800}}, &variableHost{100}, fabric.Instant(time.Minute)
+	limiters, host, now := [2]throttle{{rate: 200}, {rate: 1800}}, &variableHost{collapsedDepth - 1}, fabric.Instant(time.Minute)
 	for range 100 {
 		returnTime := time.Duration((limiters[0].rate + limiters[1].rate) / capacity * float64(throttledReturnTime))
 		now = now.Add(4 * throttleInterval)
@@ -110,6 +112,56 @@ func TestFirstFrameOfAnUnmanagedVMWaitsOnlyAtAHighRateOnASaturatedHost(t *testin
 		f.RunFor(2 * datingDelay)
 		if outputs := f.TakeOutputs(); len(outputs) != 1 || outputs[0].LastSeen.LocationEpoch != expected {
 			t.Errorf("after %d changes the rack sent %+v, expected one frame %v after the arrival", rate, outputs, expected)
+		}
+	}
+}
+
+// Each change returns at once, as from a reflector that is behind the mesh.
+func TestLateAcceptancesThrottleOnlyOnASaturatedHost(t *testing.T) {
+	const step, stepCount = 5 * time.Millisecond, 400
+	for name, test := range map[string]struct {
+		depth, delayStepCount int
+		isThrottled           bool
+	}{"late": {8, 160, true}, "in time": {8, 40, false}, "slow disks on an idle host": {0, 160, false}} {
+		f := newFixture(t, nil)
+		f.host.environment.Host = &variableHost{test.depth}
+		var outputs [][]racktest.Output
+		for index := range stepCount {
+			f.addMove(0, fabric.VNI(1+index), index)
+			f.RunFor(step)
+			if outputs = append(outputs, f.returnOutputs()); index < test.delayStepCount {
+				continue
+			}
+			for _, output := range outputs[index-test.delayStepCount] {
+				for _, entry := range output.Announcements {
+					ack := packet.Ack{Key: entry.Key, Sequence: entry.Sequence, Revision: entry.Revision, WinningSequence: entry.Sequence, IsAccepted: true}
+					f.Deliver(output.Link, packet.Packet{Kind: packet.KindAcks, Acks: []packet.Ack{ack}})
+				}
+			}
+		}
+		if isThrottled := f.host.announcer.throttle.isActive(); isThrottled != test.isThrottled {
+			t.Errorf("%s: the process is throttled: %t, expected %t", name, isThrottled, test.isThrottled)
+		}
+	}
+}
+
+func TestLastingRunQueueThrottlesUnlessReturnsAreQuick(t *testing.T) {
+	for name, test := range map[string]struct {
+		depths      []int
+		returnTime  time.Duration
+		isThrottled bool
+	}{
+		"lasting":       {[]int{collapsedDepth}, 2 * collapsedReturnTime, true},
+		"in bursts":     {[]int{100, 100, 8}, 2 * collapsedReturnTime, false},
+		"of other work": {[]int{100}, collapsedReturnTime / 2, false},
+	} {
+		var limiter throttle
+		for index, now := 0, fabric.Instant(time.Minute); index < 10; index, now = index+1, now.Add(throttleInterval) {
+			limiter.recordReturn(now, test.returnTime)
+			limiter.reviewRate(now, 1000, &variableHost{test.depths[index%len(test.depths)]})
+		}
+		if limiter.isActive() != test.isThrottled {
+			t.Errorf("%s: the rate is limited to %.0f, expected a limit: %t", name, limiter.rate, test.isThrottled)
 		}
 	}
 }

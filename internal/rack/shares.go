@@ -36,6 +36,11 @@ func (s *tenantShares) hasRoom(vni fabric.VNI) bool {
 	return !s.isActive() || s.heldCounts[vni] < int(s.limit)
 }
 
+// isQuiet reports whether vni has under half of the least share.
+func (s *tenantShares) isQuiet(vni fabric.VNI) bool {
+	return !s.isActive() || s.heldCounts[vni] < minShareLimit/2
+}
+
 // countSlots precedes the admissions of one Advance.
 func (s *tenantShares) countSlots(now fabric.Instant, racks []rack, host node.Host) {
 	if now.Sub(s.crowdedAt) > congestionLifetime {

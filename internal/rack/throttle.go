@@ -17,6 +17,13 @@ const (
 	// The throttle starts when most changes return after targetReturnTime, and then aims for throttledReturnTime. That is
 	// above the longest pause of a feed. The run queue alone is no target, because other work may keep it long.
 	throttledReturnTime = 250 * time.Millisecond
+	// A reflector that is behind the mesh still returns its own switches' routes at once. An acceptance needs another
+	// reflector, so it shows that backlog. It may take acceptanceMargin longer than a return.
+	acceptanceMargin = 150 * time.Millisecond
+	// After collapsedReviewCount reviews in a row with a run queue of collapsedDepth, even a reflector waits for a core, and
+	// withdrawals are late. Returns are then late from collapsedReturnTime on. Quicker ones show that the queue is of other work.
+	collapsedDepth, collapsedReviewCount = 20, 3
+	collapsedReturnTime                  = 100 * time.Millisecond
 	// The rate is multiplied by congestedFactor when most changes return late to a saturated host, and by idleFactor on a host that
 	// is not saturated. In between it rises by saturatedIncrease. A factor there would preserve any inequality between the processes.
 	congestedFactor, idleFactor = 0.85, 1.3
@@ -34,9 +41,11 @@ type throttle struct {
 	nextAt fabric.Instant
 	// limitedAt is when a change last waited for a token.
 	limitedAt fabric.Instant
-	// returnCount and lateCount are those since reviewedAt, of the changes that were admitted after loweredAt.
-	reviewedAt, loweredAt  fabric.Instant
-	returnCount, lateCount int
+	// returns and acceptances are those since reviewedAt, of the changes that were admitted after loweredAt.
+	reviewedAt, loweredAt fabric.Instant
+	returns, acceptances  sampleCounts
+	// collapsedCount is the number of the latest reviews that have found collapsedDepth.
+	collapsedCount int
 	// The next token is for a move if isMoveTurn, and else for the first rack from the index turn on.
 	isMoveTurn bool
 	turn       int
@@ -44,26 +53,51 @@ type throttle struct {
 
 func (t *throttle) isActive() bool { return t.rate > 0 }
 
-// recordReturn follows the return of a change that was admitted returnTime ago.
-func (t *throttle) recordReturn(now fabric.Instant, returnTime time.Duration) {
-	if now.Add(-returnTime) < t.loweredAt {
-		return
-	}
-	t.returnCount++
-	if returnTime > targetReturnTime || t.isActive() && returnTime > throttledReturnTime {
-		t.lateCount++
+// sampleCounts counts some delays, and those of them that exceed their target.
+type sampleCounts struct{ count, lateCount int }
+
+func (counts *sampleCounts) add(isLate bool) {
+	if counts.count++; isLate {
+		counts.lateCount++
 	}
 }
 
-// reviewRate follows the return times and the run queue of host. admittedRate is the recent rate of admissions.
+func (counts sampleCounts) areMostlyLate() bool { return 2*counts.lateCount > counts.count }
+
+func (t *throttle) getTargetReturnTime() time.Duration {
+	if t.isActive() {
+		return throttledReturnTime
+	}
+	return targetReturnTime
+}
+
+// recordReturn follows the return of a change that was admitted returnTime ago.
+func (t *throttle) recordReturn(now fabric.Instant, returnTime time.Duration) {
+	if now.Add(-returnTime) >= t.loweredAt {
+		t.returns.add(returnTime > t.getTargetReturnTime() || t.collapsedCount >= collapsedReviewCount && returnTime > collapsedReturnTime)
+	}
+}
+
+// recordAcceptance follows the acceptance of a change that was admitted at admittedAt.
+func (t *throttle) recordAcceptance(now, admittedAt fabric.Instant) {
+	if admittedAt >= t.loweredAt {
+		t.acceptances.add(now.Sub(admittedAt) > t.getTargetReturnTime()+acceptanceMargin)
+	}
+}
+
+// reviewRate follows the delays of the changes and the run queue of host. admittedRate is the recent rate of admissions.
 func (t *throttle) reviewRate(now fabric.Instant, admittedRate int, host node.Host) {
 	if now.Sub(t.reviewedAt) < throttleInterval {
 		return
 	}
-	isLate, hasReturns := 2*t.lateCount > t.returnCount, t.returnCount > 0
-	t.reviewedAt, t.returnCount, t.lateCount = now, 0, 0
+	isLate, hasReturns := t.returns.areMostlyLate() || t.acceptances.areMostlyLate(), t.returns.count > 0
+	t.reviewedAt, t.returns, t.acceptances = now, sampleCounts{}, sampleCounts{}
+	isLimitable := t.isActive() || admittedRate > minThrottleRate
+	if t.collapsedCount++; !isLimitable || host == nil || host.GetRunQueueDepth(now) < collapsedDepth {
+		t.collapsedCount = 0
+	}
 	switch {
-	case isLate && (t.isActive() || admittedRate > minThrottleRate) && node.IsSaturated(host, now):
+	case isLate && isLimitable && node.IsSaturated(host, now):
 		t.rate = max(minThrottleRate, congestedFactor*min(float64(admittedRate), cmp.Or(t.rate, math.Inf(1))))
 		t.loweredAt, t.limitedAt = now, now
 	case !t.isActive() || now.Sub(t.limitedAt) > congestionLifetime:
@@ -107,18 +141,41 @@ func (announcer *announcer) admitInTurns(now fabric.Instant, hostSlotCount int) 
 }
 
 // selectRack returns the rack with the next change of the class whose turn it is, or nil.
-func (announcer *announcer) selectRack(hostSlotCount int) (selected *rack) {
-	t, racks := &announcer.throttle, announcer.host.racks
-	for offset := range racks {
-		rack := &racks[(t.turn+offset)%len(racks)]
-		switch waiting := &rack.window.waiting; {
-		case !rack.window.canPop(hostSlotCount) || rack.urgentCost >= rackStepBudget:
-		case !t.isMoveTurn && announcer.hasOtherChange(rack):
-			t.turn = (t.turn + offset) % len(racks)
-			return rack
-		case t.isMoveTurn && len(waiting.moves) > 0 && (selected == nil || waiting.moves[0].queuedAt < selected.window.waiting.moves[0].queuedAt):
-			selected = rack
+func (announcer *announcer) selectRack(hostSlotCount int) *rack {
+	if announcer.throttle.isMoveTurn {
+		return announcer.findOldestMove(hostSlotCount)
+	}
+	// A burst has changes in every rack, so another tenant would wait for a whole rotation.
+	if rack := announcer.findNextChange(hostSlotCount, (*tenantShares).isQuiet); rack != nil {
+		return rack
+	}
+	return announcer.findNextChange(hostSlotCount, (*tenantShares).hasRoom)
+}
+
+func (rack *rack) hasFreeSlot(hostSlotCount int) bool {
+	return rack.window.canPop(hostSlotCount) && rack.urgentCost < rackStepBudget
+}
+
+func (announcer *announcer) findOldestMove(hostSlotCount int) (oldest *rack) {
+	for index := range announcer.host.racks {
+		rack := &announcer.host.racks[index]
+		if moves := rack.window.waiting.moves; len(moves) > 0 && rack.hasFreeSlot(hostSlotCount) && (oldest == nil || moves[0].queuedAt < oldest.window.waiting.moves[0].queuedAt) {
+			oldest = rack
 		}
 	}
-	return selected
+	return oldest
+}
+
+// findNextChange gives the turn to the next rack that has a change in backlog.others of a tenant segment for which isReady holds.
+func (announcer *announcer) findNextChange(hostSlotCount int, isReady func(*tenantShares, fabric.VNI) bool) *rack {
+	t, racks := &announcer.throttle, announcer.host.racks
+	for offset := range racks {
+		index := (t.turn + offset) % len(racks)
+		if rack := &racks[index]; rack.hasFreeSlot(hostSlotCount) &&
+			rack.window.waiting.others.SkipToKeyFunc(func(vni fabric.VNI) bool { return isReady(announcer.getShares(rack), vni) }) {
+			t.turn = index
+			return rack
+		}
+	}
+	return nil
 }
