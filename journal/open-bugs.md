@@ -107,10 +107,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | [Speakers of one source can share a router ID](bugs/k39-another-router-id-avoids-filter.md), and [over 32 tenant segments can use up a rack's rate](bugs/k42-two-tenants-use-up-rack-rate.md) | design limits of the threat model |
 | [The checker allows 10 s for convergence after a restart](bugs/checker-repairs-were-too-wide.md) | a limit of the checker, in docs/checker.md |
 
-## The lab
-
-`lab/switch_crash_skips_site_delay`: [a switch's crash reaches other sites without their delay](bugs/lab-delivers-crash-without-delay.md).
-
 ## Found in 0.4, and not attempted yet
 
 Each has a file of the same name in `bugs/`: `core/restarted_site_takes_older_location`, `core/restarted_switch_forwards_nothing_without_reflector`, `core/restart_of_all_nodes_revives_expired_rack`, `core/restore_revives_vm_of_dead_switch`,

@@ -8,6 +8,6 @@ Found by a tester (a model). A regression of 4ff1f0ae, in the lab only.
 
 **Cause:** only the sender delays a stream, and the kernel closes that of a killed process. `Emulator.receiveEvent` no longer delays the close.
 
-**Fix:** open; [the review](../review-of-lab-changes-for-speed.md#the-emulated-delay) proposes one.
+**Fix:** the reflector delays the end of a switch's stream again, as it does the datagrams. A close that follows delayed bytes at once has the delay twice. A killed reflector's close has none, as in 0.4.
 
-**Test:** `test/bugs/lab/switch_crash_skips_site_delay.py`.
+**Tests:** `test/bugs/lab/switch_crash_skips_site_delay.py`, `TestReflectorDelaysTheEndOfASwitchSession`.

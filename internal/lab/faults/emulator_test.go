@@ -54,6 +54,19 @@ func TestSenderDelaysStreamAndReflectorDelaysDatagramsOfASwitchSession(t *testin
 	reflector.expectEvents(0, "datagram during pause")
 }
 
+func TestReflectorDelaysTheEndOfASwitchSession(t *testing.T) {
+	edge := newFixture(t, nearSwitch)
+	edge.Close(edge.establishStream(farReflector))
+	edge.expectEvents(0, "close")
+
+	reflector := newFixture(t, farReflector)
+	reflector.HandleConnect(reflector.now, testTransportID, fabric.Endpoint{Port: 40000})
+	reflector.SetPeer(1, testNodes[nearSwitch].Endpoint)
+	reflector.HandleDisconnect(reflector.now, testTransportID)
+	reflector.expectEvents(9*time.Millisecond, "connect")
+	reflector.expectEvents(time.Millisecond, "disconnect")
+}
+
 func TestDialerDelaysHandshakeAndFirstBytes(t *testing.T) {
 	edge := newFixture(t, nearSwitch)
 	id := edge.Dial(testNodes[farReflector].Endpoint)

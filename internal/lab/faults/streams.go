@@ -185,6 +185,9 @@ func (emulator *Emulator) getStreamDelay(connection *stream, kind eventKind) tim
 	if kind == openEvent {
 		return 2 * delay
 	}
+	if kind == closeEvent {
+		return emulator.getOutboundDelay(connection.peer)
+	}
 	return delay
 }
 
@@ -366,11 +369,16 @@ func (emulator *Emulator) receiveEvent(now fabric.Instant, transportID node.Conn
 		}
 		return
 	}
-	if len(connection.inbound) == 0 && !emulator.current.partitioned[connection.peer].isInbound {
+	var delay time.Duration
+	if event.kind == closeEvent {
+		// The kernel closes the sockets of a killed switch without its emulator.
+		delay = emulator.getInboundDelay(connection.peer)
+	}
+	if delay == 0 && len(connection.inbound) == 0 && !emulator.current.partitioned[connection.peer].isInbound {
 		emulator.deliverEvent(now, connection, event)
 		return
 	}
-	event.due, event.data = now, slices.Clone(event.data)
+	event.due, event.data = now.Add(delay), slices.Clone(event.data)
 	connection.inbound = append(connection.inbound, event)
 	emulator.streams.markQueued(connection)
 }
