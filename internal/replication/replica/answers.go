@@ -43,6 +43,7 @@ type transfer struct {
 	peerBindingDigests []uint64
 	hasCompared        bool
 	bindings           table.BindingDifference
+	mergedBindings     *table.Bindings
 	kind               transferKind
 	// hasRefined means that the peer was sent wire.RangeDigests, so the answer ends with a lastRangeTransfer.
 	hasRefined bool
@@ -65,6 +66,8 @@ const (
 type answerSource struct {
 	// segment is nil if the replica does not hold the tenant segment.
 	segment *Table
+	// parts is nil unless the source is the union of several tables, of which segment is the first.
+	parts []*table.Segment
 	// changes yields its latest changes, newest first. It may be nil.
 	changes iter.Seq[table.Change]
 	// unverifiedBelow is the watermark if the table is behind it, and else zero. Its old records are sent as wire.UnverifiedRecords with origin.
@@ -72,6 +75,40 @@ type answerSource struct {
 	origin          wire.Origin
 	// isPartial means that the answer may lack a record of the last offer. It then describes an empty table.
 	isPartial bool
+}
+
+// summarize adds up the parts. If they share a key, the digest is that of no table, so the offer is requested.
+func (source answerSource) summarize() wire.SegmentDigest {
+	summary := source.segment.summarize()
+	for index := 1; index < len(source.parts); index++ {
+		part := source.parts[index]
+		summary.RecordCount, summary.Digest = summary.RecordCount+uint32(part.CountRecords()), summary.Digest+part.GetRootDigest()
+	}
+	return summary
+}
+
+// getBindings returns those of every part. It merges them once for t, and only if several parts have some.
+func (source answerSource) getBindings(t *transfer) *table.Bindings {
+	var holders []*table.Segment
+	for _, part := range source.parts {
+		if part.Bindings != nil {
+			holders = append(holders, part)
+		}
+	}
+	switch {
+	case t.mergedBindings != nil:
+	case len(holders) == 0:
+		return source.segment.Bindings
+	case len(holders) == 1:
+		return holders[0].Bindings
+	default:
+		merged := table.NewSegment(t.vni)
+		for _, holder := range holders {
+			mergeBindings(&merged, holder)
+		}
+		t.mergedBindings = merged.Bindings
+	}
+	return t.mergedBindings
 }
 
 func (l *link) addTransfers(subscriptions []wire.Subscription) error {
@@ -167,17 +204,22 @@ func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
 	t.isStarted = true
 	switch t.kind {
 	case plainTransfer:
-		c.addresses, isDone = t.difference.AppendNext(&s.Segment, c.addresses, chunkSize)
+		if source.parts != nil {
+			c.addresses, isDone = t.difference.AppendUnion(source.parts, c.addresses, chunkSize)
+		} else {
+			c.addresses, isDone = t.difference.AppendNext(&s.Segment, c.addresses, chunkSize)
+		}
 	case refinedTransfer:
 		isDone = c.appendRefined(t, &s.Segment)
 	case rangeTransfer, lastRangeTransfer:
 		isDone = c.appendRanges(t, &s.Segment)
 	}
 	if isDone && t.kind < rangeTransfer {
+		bindings := source.getBindings(t)
 		if !t.hasCompared {
-			t.bindings, t.hasCompared = table.NewBindingDifference(s.Bindings, t.peerBindingDigests), true
+			t.bindings, t.hasCompared = table.NewBindingDifference(bindings, t.peerBindingDigests), true
 		}
-		c.bindings, visitedCount, isDone = t.bindings.AppendNext(s.Bindings, c.bindings, max(chunkSize-c.cost, 1))
+		c.bindings, visitedCount, isDone = t.bindings.AppendNext(bindings, c.bindings, max(chunkSize-c.cost, 1))
 		c.cost += visitedCount
 	}
 	if watermark := source.unverifiedBelow; watermark != 0 {

@@ -248,7 +248,6 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.LookupComplete:
 		f.lookups.completeLookups(&message.Keys)
 	case *wire.Subscribe:
-		f.client.left.hasRequest = true
 		return f.addTransfers(message.Subscriptions)
 	case *wire.Offer:
 		f.receiveOffer(now, message)

@@ -11,7 +11,7 @@ import (
 // The reflectors have a tenant segment's records when the switch leaves it, but they may all lose them. The last
 // table is then one more copy, which keeps the next join or lookup from being answered with an older location.
 
-// leftTable is the last table of a tenant segment that the switch has left, or has reduced to resolved keys. Nothing is forwarded by it.
+// leftTable is the last table of a tenant segment that the switch has left, or what it has dropped of one to keep only resolved keys. Nothing is forwarded by it.
 type leftTable struct {
 	Table
 	verifiedAt fabric.Timestamp
@@ -22,12 +22,6 @@ type leftTable struct {
 // leftTables is in the order of leaving. A table stays until the watermark passes it, or the switch has the whole tenant segment again.
 type leftTables struct {
 	tables []*leftTable
-	// union is the last result of findCopy that had several parts. keptDigest is the sum of the root digests of its left tables, and
-	// currentDigest that of its import.
-	union                     *Table
-	keptDigest, currentDigest uint64
-	// hasRequest means that a request has arrived since then. An answer needs no later change of the import, because that is pending.
-	hasRequest bool
 }
 
 // add keeps records, which imported has held.
@@ -38,7 +32,7 @@ func (left *leftTables) add(imported *Import, records table.Segment) {
 }
 
 func (left *leftTables) deleteFunc(shouldDelete func(*leftTable) bool) {
-	left.tables, left.union = slices.DeleteFunc(left.tables, shouldDelete), nil
+	left.tables = slices.DeleteFunc(left.tables, shouldDelete)
 }
 
 // mergeTable merges every record of source into target.
@@ -46,6 +40,10 @@ func mergeTable(target, source *table.Segment) {
 	for record := range source.All() {
 		target.Merge(record)
 	}
+	mergeBindings(target, source)
+}
+
+func mergeBindings(target, source *table.Segment) {
 	for _, binding := range source.Bindings.List() {
 		target.MergeBinding(&binding)
 	}
@@ -67,7 +65,7 @@ func (f *Feed) appendLeftOffers(offers []wire.SegmentDigest) []wire.SegmentDiges
 	}
 	slices.Sort(vnis)
 	for _, vni := range slices.Compact(vnis) {
-		offers = append(offers, f.summarizeCopy(vni, f.client.host.FindImport(vni)))
+		offers = append(offers, f.findCopy(vni, f.client.host.FindImport(vni)).summarize())
 	}
 	return offers
 }
@@ -77,58 +75,24 @@ func (kept *leftTable) isNeededBy(f *Feed) bool {
 	return kept.holders&(f.flushed|f.bit) == 0 || kept.offered&f.bit != 0
 }
 
-// listCopyParts returns what the offers and answers of vni describe. A later offer replaces an earlier one, so each covers
-// the left tables that the reflector needs, and the table of imported. imported and current may be nil.
-func (f *Feed) listCopyParts(vni fabric.VNI, imported *Import) (kept []*Table, current *Table) {
+// findCopy returns what the offers and answers of vni describe. A later offer replaces an earlier one, so each covers the table of imported,
+// which may be nil, and the left tables that the reflector needs. Their union is never built: a partial table may have 100,000 records.
+func (f *Feed) findCopy(vni fabric.VNI, imported *Import) (source answerSource) {
 	if imported != nil && imported.isComplete {
-		if current = &imported.Table; imported.partial == nil {
-			return nil, current
+		if source.segment = &imported.Table; imported.partial == nil {
+			return source
 		}
 	}
-	for _, left := range f.client.left.tables {
-		if left.VNI() == vni && left.isNeededBy(f) {
-			kept = append(kept, &left.Table)
+	for _, kept := range f.client.left.tables {
+		switch {
+		case kept.VNI() != vni || !kept.isNeededBy(f):
+		case source.segment == nil:
+			source.segment = &kept.Table
+		case source.parts == nil:
+			source.parts = []*table.Segment{&source.segment.Segment, &kept.Segment}
+		default:
+			source.parts = append(source.parts, &kept.Segment)
 		}
 	}
-	return kept, current
-}
-
-// summarizeCopy counts a record that is in several parts once for each.
-func (f *Feed) summarizeCopy(vni fabric.VNI, imported *Import) wire.SegmentDigest {
-	parts, current := f.listCopyParts(vni, imported)
-	summary := wire.SegmentDigest{VNI: vni}
-	if current != nil {
-		summary = current.summarize()
-	}
-	for _, part := range parts {
-		summary.RecordCount, summary.Digest = summary.RecordCount+uint32(part.CountRecords()), summary.Digest+part.GetRootDigest()
-	}
-	return summary
-}
-
-// findCopy returns a table with the records of listCopyParts, or nil if there is no part.
-func (f *Feed) findCopy(vni fabric.VNI, imported *Import) *Table {
-	parts, current := f.listCopyParts(vni, imported)
-	switch {
-	case len(parts) == 0:
-		return current
-	case len(parts) == 1 && current == nil:
-		return parts[0]
-	}
-	var keptDigest, currentDigest uint64
-	for _, part := range parts {
-		keptDigest += part.GetRootDigest()
-	}
-	if current != nil {
-		parts, currentDigest = append(parts, current), current.GetRootDigest()
-	}
-	left := &f.client.left
-	if left.union == nil || left.union.VNI() != vni || left.keptDigest != keptDigest || left.hasRequest && left.currentDigest != currentDigest {
-		left.union, left.keptDigest, left.currentDigest = &Table{Segment: table.NewSegment(vni)}, keptDigest, currentDigest
-		for _, part := range parts {
-			mergeTable(&left.union.Segment, &part.Segment)
-		}
-	}
-	left.hasRequest = false
-	return left.union
+	return source
 }

@@ -197,23 +197,29 @@ func (c *Client) dropInherited(now fabric.Instant, imported *Import) {
 		return
 	}
 	partial, liveCount, inherited := imported.partial, imported.CountLive(), table.NewSegment(imported.VNI())
-	mergeTable(&inherited, &imported.Segment)
-	c.left.add(imported, inherited)
-	isDropped := func(record *fabric.Address, _ bool) bool {
+	imported.DeleteFunc(func(record *fabric.Address, _ bool) bool {
 		change := c.pending.find(record.Key)
 		if !record.IsWithdrawn() {
 			// An offer may have confirmed a record that is later than the reflector's list of racks.
 			partial.hosting.add(imported.confirmed, record.Rack)
 		}
-		return !c.config.Racks.Contains(record.Rack) && (change == nil || change.pendingFeeds == 0)
-	}
-	imported.DeleteFunc(isDropped)
+		isDropped := !c.config.Racks.Contains(record.Rack) && (change == nil || change.pendingFeeds == 0)
+		if isDropped {
+			inherited.Merge(record)
+		}
+		return isDropped
+	})
 	partial.hasInherited, partial.ips = false, map[fabric.IP]bool{}
 	clear(partial.absent)
 	imported.watchIPs()
 	imported.DeleteBindingsFunc(func(binding *fabric.Binding) bool {
-		return !imported.IsResolved(binding.MAC) && !partial.isKept(binding.IP)
+		isDropped := !imported.IsResolved(binding.MAC) && !partial.isKept(binding.IP)
+		if isDropped {
+			inherited.MergeBinding(binding)
+		}
+		return isDropped
 	})
+	c.left.add(imported, inherited)
 	for _, binding := range imported.Bindings.List() {
 		c.LookUpAddress(imported, binding.MAC)
 	}

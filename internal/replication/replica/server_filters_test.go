@@ -60,6 +60,15 @@ func TestOnlyTheSameProcessKeepsItsFilters(t *testing.T) {
 	}
 }
 
+// The switch has left the tenant segment, and its Unsubscribe was lost.
+func TestFilterEndsUnlessItsTenantSegmentIsFollowed(t *testing.T) {
+	f := newReturnFixture(t)
+	f.session.peer.CloseSession(f.now)
+	if f.openSession(t, f.session, 1); f.server.filteredKeys.keyCount != 0 {
+		t.Errorf("%d keys are filtered, expected none", f.server.filteredKeys.keyCount)
+	}
+}
+
 func TestFilteredReplayShowsARackWhoseFirstAddressHasLeft(t *testing.T) {
 	f := newReturnFixture(t)
 	replay := f.replayAbsence(t, 1, func() { f.moveRecord(1, 3); f.moveRecord(2, 3); f.moveRecord(1, 2) })
