@@ -7,7 +7,9 @@ Found by a tester (a model), from 106 final mismatches in `scenarios/load/creati
 **Cause:** the checker required every final broadcast from the elected forwarder, but steering rightly takes a sibling once that switch's echo is 25 ms late.
 The check also caused such lateness: all 32 final flows of one tenant segment started at one instant from one rack, and the run could end before their 32,000 copies had left.
 
-**Fix, in the lab:** the final flows of a tenant segment reach at most 1,024 racks together, so small fabrics keep all 32. With real processes, a copy from a sibling is accepted only if the same ingress
-has sent another final broadcast to that rack through the elected forwarder. A wrong election affects all of them, so it still counts, and so does a missing copy. The simulator keeps the former rule.
+**Fix, in the lab:** the final flows of a tenant segment reach at most 1,024 racks together, so small fabrics keep all 32. With real processes, a copy from a sibling is accepted only if a switch has logged that it steered
+this copy around the elected forwarder, and the same ingress has sent another final broadcast to that rack through it. It counts as `final_broadcast_steered`. The simulator keeps the former rule.
 
-**Tests:** three cases of `violationCases` in `internal/lab/check`.
+The first version needed no log. A reviewer (a model) showed that it [passed a mutant](../review-of-lab-changes-for-speed.md#final-broadcasts) that sends every other broadcast to a healthy sibling.
+
+**Tests:** four cases of `violationCases` in `internal/lab/check`. On 20 real switches, the mutant `election-prefers-the-lowest-weight` has 399 mismatches.

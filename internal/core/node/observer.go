@@ -38,6 +38,8 @@ type Observer interface {
 	// ObserveUnicast reports that a switch sends a unicast frame to the attachment (rack, nextHop).
 	// nextHop is the switch itself for a delivery into the rack.
 	ObserveUnicast(now fabric.Instant, frame []byte, rack fabric.RackID, nextHop fabric.RouterID)
+	// ObserveSteering reports that a broadcast frame avoids the switch that was selected for rack, whose path is silent or lossy.
+	ObserveSteering(now fabric.Instant, frame []byte, rack fabric.RackID, avoided fabric.RouterID)
 	// ObserveDrop reports that a switch dropped a unicast frame.
 	ObserveDrop(now fabric.Instant, frame []byte, reason DropReason)
 }
@@ -158,8 +160,9 @@ func (NopObserver) ObserveConfirmation(fabric.Instant, fabric.Key, fabric.RackID
 func (NopObserver) ObserveAdvertisement(fabric.Instant, *fabric.Address)                {}
 func (NopObserver) ObserveAcceptance(fabric.Instant, *fabric.Address, fabric.RouterID, RecordSource) {
 }
-func (NopObserver) ObserveLoad(fabric.Instant, fabric.VNI, AddressSet)                    {}
-func (NopObserver) ObserveAcknowledgement(fabric.Instant, fabric.Key, fabric.RackID)      {}
-func (NopObserver) ObserveFrame(fabric.Instant, []byte)                                   {}
-func (NopObserver) ObserveUnicast(fabric.Instant, []byte, fabric.RackID, fabric.RouterID) {}
-func (NopObserver) ObserveDrop(fabric.Instant, []byte, DropReason)                        {}
+func (NopObserver) ObserveLoad(fabric.Instant, fabric.VNI, AddressSet)                     {}
+func (NopObserver) ObserveAcknowledgement(fabric.Instant, fabric.Key, fabric.RackID)       {}
+func (NopObserver) ObserveFrame(fabric.Instant, []byte)                                    {}
+func (NopObserver) ObserveUnicast(fabric.Instant, []byte, fabric.RackID, fabric.RouterID)  {}
+func (NopObserver) ObserveSteering(fabric.Instant, []byte, fabric.RackID, fabric.RouterID) {}
+func (NopObserver) ObserveDrop(fabric.Instant, []byte, DropReason)                         {}

@@ -60,7 +60,9 @@ func (s *Selector) SteerFrame(now fabric.Instant, rack *Rack, p *packet.Packet, 
 		}
 	}
 	if best != selected {
-		s.Counters.Steered++
+		if s.Counters.Steered++; packet.GetDestination(p.Frame).IsMulticast() {
+			s.Observer.ObserveSteering(now, p.Frame, rack.ID, selected.ID)
+		}
 	}
 	if t := &selected.tunnel; selected != s.topology.self && t.IsRequestDue(now) && (best != selected || t.GetProbeSize(now, s.DefaultRoundTrip) > len(p.Frame)) {
 		s.probeTunnel(now, selected, 0)

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
 )
 
@@ -151,19 +152,30 @@ type finalBroadcast struct {
 	forwarder string
 }
 
-// verifyForwarders requires each of finals, which are of one tenant segment, from the designated forwarder of target. A real process
-// can wait 25 ms for a core, so an ingress that has shown the right election with one broadcast may steer another to a sibling.
+// verifyForwarders requires each of finals, which are of one tenant segment, from the designated forwarder of target.
 func (w *worker) verifyForwarders(target *rack, finals []finalBroadcast) {
 	for _, sent := range finals {
-		expected := electForwarder(target.links, sent.destination.VNI)
-		isSteered := !w.run.IsSimulated && sent.forwarder != noForwarder &&
-			slices.ContainsFunc(finals, func(other finalBroadcast) bool {
-				return other.ingress == sent.ingress && other.forwarder == expected.owner.Name
-			})
-		if sent.forwarder != expected.owner.Name && !isSteered {
+		switch expected := electForwarder(target.links, sent.destination.VNI); {
+		case sent.forwarder == expected.owner.Name:
+		case w.isSteeredAround(expected, sent, finals):
+			w.exempted[exemptFinalBroadcastSteered]++
+		default:
 			w.addConvergenceViolation(finding{at: sent.sentAt, vm: noVM, links: target.links}, "rack %d received %s from %s, expected its designated forwarder %s",
 				expected.rack, sent.format(), sent.forwarder, expected.owner.Name)
 			return
 		}
 	}
+}
+
+// isSteeredAround reports whether sent has taken a sibling because the switch of winner was late, as a real process is that waits for a core.
+// A switch must have logged that for this copy, and another of finals from the same ingress must have come from winner.
+func (w *worker) isSteeredAround(winner *link, sent finalBroadcast, finals []finalBroadcast) bool {
+	isFromWinner := func(other finalBroadcast) bool {
+		return other.ingress == sent.ingress && other.forwarder == winner.owner.Name
+	}
+	isEvidence := func(record history.Record) bool {
+		return record.Packet == sent.id && record.Rack == winner.rack && record.Node == winner.owner.ID
+	}
+	return !w.run.IsSimulated && sent.forwarder != noForwarder && slices.ContainsFunc(finals, isFromWinner) &&
+		slices.ContainsFunc(w.processes, func(process *incarnation) bool { return slices.ContainsFunc(process.steerings, isEvidence) })
 }

@@ -41,6 +41,7 @@ const (
 	exemptBroadcastGap          = "broadcast_gap_without_path"
 	exemptCatchingUp            = "restarted_node_catching_up"
 	exemptSegmentUnknown        = "broadcast_of_unknown_tenant_segment"
+	exemptFinalBroadcastSteered = "final_broadcast_steered"
 	exemptAnnouncementDelayed   = "announcement_delayed_by_fault"
 	exemptLookupUnanswered      = "packet_dropped_during_lookup"
 	exemptLookupGap             = "unicast_gap_without_reflector_on_demand"

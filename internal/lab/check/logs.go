@@ -21,7 +21,9 @@ type incarnation struct {
 	checkpointCount                 int
 	firstCheckpoint, lastCheckpoint fabric.Instant
 	lastRecordAt                    fabric.Instant
-	detections, expiries            []history.Record
+	// steerings holds only those of the final broadcasts.
+	steerings            []history.Record
+	detections, expiries []history.Record
 	// routes holds the confirmations, advertisements and acknowledgements.
 	routes []routeRecord
 	sent   []packet
@@ -123,6 +125,10 @@ func (reader *logReader) scanLog(process *incarnation) error {
 			process.firstCheckpoint, process.lastCheckpoint = cmp.Or(process.firstCheckpoint, record.Time), record.Time
 		case history.KindDetection:
 			process.detections = append(process.detections, *record)
+		case history.KindSteering:
+			if record.Time >= reader.checker.run.SettledAt {
+				process.steerings = append(process.steerings, *record)
+			}
 		case history.KindExpiry:
 			process.expiries = append(process.expiries, *record)
 		case history.KindConfirmation, history.KindAdvertisement, history.KindAcknowledgement:

@@ -98,26 +98,35 @@ var packetCases = []violationCase{
 		isSwitch3Elected := fabric.ComputeElectionDigest(testVNI, fabric.RackID(2).ESI()).Prefers(switch3, switch4)
 		s.receive(settledAt+11, s.send(settledAt+10, fabric.BroadcastMAC), choose(isSwitch3Elected != isBroken, rack2Link3, rack2Link4), testVNI)
 	}},
-	{"every final broadcast of an ingress comes from a sibling", report.FinalMismatches, "", func(s *script, isBroken bool) {
-		s.sendFinalBroadcasts(false, !isBroken)
+	{"every final broadcast of an ingress comes from a sibling", report.FinalMismatches, exemptFinalBroadcastSteered, func(s *script, isBroken bool) {
+		s.sendFinalBroadcasts(true, false, !isBroken)
 	}},
-	{"final broadcast is steered in the simulator", report.FinalMismatches, "", func(s *script, isBroken bool) {
+	{"final broadcast comes from a sibling without steering", report.FinalMismatches, exemptFinalBroadcastSteered, func(s *script, isBroken bool) {
+		s.sendFinalBroadcasts(!isBroken, true, false)
+	}},
+	{"final broadcast is steered in the simulator", report.FinalMismatches, exemptFinalBroadcastSteered, func(s *script, isBroken bool) {
 		s.run.IsSimulated = isBroken
-		s.sendFinalBroadcasts(true, false)
+		s.sendFinalBroadcasts(true, true, false)
 	}},
 	{"one of two final broadcasts is lost", report.FinalMismatches, "", func(s *script, isBroken bool) {
-		if s.sendFinalBroadcasts(true); isBroken {
+		if s.sendFinalBroadcasts(true, true); isBroken {
 			s.send(settledAt+5, fabric.BroadcastMAC)
 		}
 	}},
 }
 
-// sendFinalBroadcasts delivers one broadcast to rack 2 per element of areFromWinner.
-func (s *script) sendFinalBroadcasts(areFromWinner ...bool) {
+// sendFinalBroadcasts delivers one broadcast to rack 2 per element of areFromWinner. With logsSteering, the ingress logs each other as steered.
+func (s *script) sendFinalBroadcasts(logsSteering bool, areFromWinner ...bool) {
 	isSwitch3Elected := fabric.ComputeElectionDigest(testVNI, fabric.RackID(2).ESI()).Prefers(switch3, switch4)
 	for index, isFromWinner := range areFromWinner {
 		sentAt := settledAt + 10 + 10*milliseconds(index)
-		s.receive(sentAt+1, s.send(sentAt, fabric.BroadcastMAC), choose(isSwitch3Elected == isFromWinner, rack2Link3, rack2Link4), testVNI)
+		frame := s.send(sentAt, fabric.BroadcastMAC)
+		if logsSteering && !isFromWinner {
+			s.addStep(sentAt, list(switch1), func(n *fakeNode, now fabric.Instant) {
+				n.ObserveSteering(now, frame, 2, choose(isSwitch3Elected, switch3, switch4))
+			})
+		}
+		s.receive(sentAt+1, frame, choose(isSwitch3Elected == isFromWinner, rack2Link3, rack2Link4), testVNI)
 	}
 }
 

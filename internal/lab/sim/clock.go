@@ -70,6 +70,10 @@ func (o retimingObserver) ObserveServing(_ fabric.Instant, isServing bool) {
 	o.next.ObserveServing(*o.now, isServing)
 }
 
+func (o retimingObserver) ObserveSteering(_ fabric.Instant, frame []byte, rack fabric.RackID, avoided fabric.RouterID) {
+	o.next.ObserveSteering(*o.now, frame, rack, avoided)
+}
+
 func (o retimingObserver) ObserveExpiry(_ fabric.Instant, rack fabric.RackID, isExpired bool) {
 	o.next.ObserveExpiry(*o.now, rack, isExpired)
 }

@@ -99,7 +99,7 @@ var kindNames = map[history.Kind]string{
 	history.KindNextHop: "next_hop", history.KindDetection: "detection", history.KindSegmentDigest: "segment_digest",
 	history.KindCheckpoint: "checkpoint", history.KindUnicast: "unicast", history.KindDrop: "drop", history.KindLoop: "loop",
 	history.KindSent: "sent", history.KindReceived: "received", history.KindAcceptance: "acceptance", history.KindLoad: "load",
-	history.KindExpiry: "expiry", history.KindIPQuery: "ip_query", history.KindIPOwner: "ip_owner",
+	history.KindExpiry: "expiry", history.KindIPQuery: "ip_query", history.KindIPOwner: "ip_owner", history.KindSteering: "steering",
 }
 
 // formatRecord omits the fields that are zero, except for the flag.
