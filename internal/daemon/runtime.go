@@ -25,7 +25,8 @@ const (
 )
 
 // gcHeadroom makes a node collect after bytes of allocations, but between minPercent and defaultGCPercent of its live heap.
-// Tables hold no pointers, so a collection costs little however large they are.
+// Tables hold no pointers, so a collection costs little however large they are. The headroom is at least half of the bytes that do,
+// as those of many tenant segments: otherwise one allocation on the loop must pay for a large part of a collection.
 type gcHeadroom struct{ bytes, minPercent uint64 }
 
 var (
@@ -64,10 +65,10 @@ func (headroom gcHeadroom) keepConstant() {
 	current, previousBytes := max(defaultGCPercent, int(100*headroom.bytes/initialHeapGoal)), uint64(0)
 	debug.SetGCPercent(current)
 	notifyAfterEachCollection(func() {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 		metrics.Read(live)
 		liveBytes := live[0].Value.Uint64()
-		percent := headroom.computePercent(liveBytes)
+		percent := headroom.computePercent(liveBytes, live[1].Value.Uint64())
 		if liveBytes > previousBytes+headroom.bytes/2 {
 			// A table may be arriving, so the headroom covers as much growth again.
 			percent = max(percent, min(defaultGCPercent, int(100*(liveBytes-previousBytes)/liveBytes)))
@@ -79,8 +80,8 @@ func (headroom gcHeadroom) keepConstant() {
 	})
 }
 
-func (headroom gcHeadroom) computePercent(liveBytes uint64) int {
-	return int(min(max(100*headroom.bytes/max(liveBytes, 1), headroom.minPercent), defaultGCPercent))
+func (headroom gcHeadroom) computePercent(liveBytes, scannedBytes uint64) int {
+	return int(min(max(100*max(headroom.bytes, scannedBytes/2)/max(liveBytes, 1), headroom.minPercent), defaultGCPercent))
 }
 
 // releaseMemoryAfterGrowth returns the garbage of each bulk transfer to the operating system. The

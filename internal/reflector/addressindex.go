@@ -52,6 +52,26 @@ func (t *addressIndex) addToCount(rack fabric.RackID, key fabric.Key, delta int3
 	}
 }
 
+// addTable is addToCount for each live address of segment, with one change per rack.
+func (t *addressIndex) addTable(segment *table.Segment) {
+	racks := make([]fabric.RackID, 0, 16)
+	segment.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
+		if mac == packet.GetRackMAC(rack) {
+			t.addToCount(rack, fabric.Key{VNI: segment.VNI(), MAC: mac}, 1)
+			return
+		}
+		index := t.getRack(rack)
+		if index.unaddedCount++; index.unaddedCount == 1 {
+			racks = append(racks, rack)
+		}
+	})
+	for _, rack := range racks {
+		index := t.getRack(rack)
+		t.addToCount(rack, fabric.Key{VNI: segment.VNI()}, index.unaddedCount)
+		index.unaddedCount = 0
+	}
+}
+
 // applyBuffered sorts the changes by rack first, if there are enough of them.
 func (t *addressIndex) applyBuffered() {
 	changes := t.buffered

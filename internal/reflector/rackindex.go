@@ -19,6 +19,8 @@ type rackIndex struct {
 	ordinal      int32
 	// staticCount is the part of addressCount that stands for the rack's static_segments.
 	staticCount int32
+	// unaddedCount is zero except during addressIndex.addTable.
+	unaddedCount int32
 }
 
 type segmentCount struct {

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-const minIndexSize, valuePrefetchDistance = 8, 16
+const minIndexSize = 8
 
 // Index maps an identifier to a pointer that is not nil, by open addressing with linear probing. A lookup
 // reads one cache line whose address follows from the key, where a Go map makes four dependent loads.
@@ -84,10 +84,7 @@ func (x *Index[Key, Value]) Delete(key Key) {
 // Values iterates over the values. The loop must not call Set or Delete.
 func (x *Index[Key, Value]) Values() iter.Seq[*Value] {
 	return func(yield func(*Value) bool) {
-		for position, slot := range x.slots {
-			if ahead := position + valuePrefetchDistance; ahead < len(x.slots) && x.slots[ahead].value != nil {
-				Prefetch(x.slots[ahead].value)
-			}
+		for _, slot := range x.slots {
 			if slot.value != nil && !yield(slot.value) {
 				return
 			}
