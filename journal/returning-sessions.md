@@ -49,6 +49,19 @@ Asking one peer at a time would remove those, but one slow peer would then delay
 
 **Costs.** A relay has 8 bytes more. While a reflector answers probes but its session does not work, changes that only a switch can carry across wait up to 900 ms longer, once per return. A first bound of 400 ms ended before a handshake at 150 ms of round trip.
 
+**The replay must also be read first.** A connection that fills the read buffer gets one read per round, and a round of 200 returning switches took 0.2 to 0.4 s. So the mesh's 600 KB arrived over 1.5 s.
+The mesh now has rounds of its own, and half of the time for bulk input.
+
+| 360 switches on 16 cores, 6 sites in 2 regions, 2,500 changes a second; one run each | late moves | `recovery_s` | move p99, ms |
+|---|---|---|---|
+| both | 0 | 0.46 | 394 |
+| without the mesh's own rounds | 0 | 0.59 | 473 |
+| without the wait of the copies | 17 | 1.17 | 430 |
+
+**A harder fabric still fails.** With 400 switches in 4 sites, each a region of its own at 150 ms, 200 far sessions return to one reflector. On 16 cores it had 71 and 110 late moves before the copies waited, and on 12 cores of a busy host
+447 to 3,254 afterwards; the two were not compared alike. That reflector's loop is full for over a second: about 2 ms to open a session, and 100 ns for each of 13,000 missed changes that pass the 16 groups of filters, for each of 300 switches.
+The 900 ms then end before its mesh is flushed.
+
 A returning switch also compared attachments twice, and each request sorted all of them again, because each returning switch changes some. It now asks once, and a change updates the list in place.
 
 ## The fills of a starting switch

@@ -30,9 +30,16 @@ func (queue *bulkReadQueue) continueRound() {
 	}
 }
 
-// readBulkConnections reads until the round has ended or duration has passed.
-func (driver *Driver) readBulkConnections(duration time.Duration) {
-	queue := &driver.streams.bulkReads
+// getReadQueue keeps the replay of another reflector from getting one read per round of hundreds of returning switches.
+func (table *streamTable) getReadQueue(stream *connection) *bulkReadQueue {
+	if stream.isPriority {
+		return &table.priorityReads
+	}
+	return &table.bulkReads
+}
+
+// readBulkConnections reads until the round of queue has ended or duration has passed.
+func (driver *Driver) readBulkConnections(queue *bulkReadQueue, duration time.Duration) {
 	if queue.roundLength == 0 {
 		return
 	}

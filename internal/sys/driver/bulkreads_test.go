@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"net"
 	"testing"
 	"time"
@@ -54,6 +55,40 @@ func TestShortMessageOvertakesRoundOfBulkReads(t *testing.T) {
 	if receivedSize != senderCount*bulkSize || !isMarkerReceived || overtakingCount >= senderCount/2 {
 		t.Errorf("received %d of %d bytes; the marker arrived (%t) after %d bulk reads, expected fewer than %d",
 			receivedSize, senderCount*bulkSize, isMarkerReceived, overtakingCount, senderCount/2)
+	}
+}
+
+func TestPriorityPeerDoesNotWaitForTheRoundsOfOthers(t *testing.T) {
+	const senderCount, readCount, priorityByte = 16, 8, 1
+	driver, priorityPeer := openDriver(t), fabric.Endpoint{Port: 1}
+	driver.IsPriorityPeer = func(peer fabric.Endpoint) bool { return peer == priorityPeer }
+	var prioritySize, otherReadCount int
+	startDriver(t, driver, &scriptedMachine{onStream: func(id node.ConnectionID, data []byte) {
+		switch {
+		case data[0] == priorityByte:
+			driver.SetPeer(id, priorityPeer)
+			prioritySize += len(data)
+		case prioritySize < readCount*maxReadSize:
+			// The first reads after a poll are in no round.
+			if driver.streams.priorityReads.roundLength+len(driver.streams.priorityReads.connections) > 0 && len(data) == maxReadSize {
+				otherReadCount++
+			}
+			time.Sleep(minInputTime)
+		}
+	}})
+	for index := range senderCount + 1 {
+		sender, err := net.Dial("tcp4", driver.local.String())
+		requireNoError(t, err)
+		t.Cleanup(func() { sender.Close() })
+		data := make([]byte, 4*readCount*maxReadSize)
+		if index == senderCount {
+			data = bytes.Repeat([]byte{priorityByte}, len(data))
+		}
+		go func() { _, _ = sender.Write(data) }() // prioritySize shows a failure.
+	}
+	waitUntil(t, driver, func() bool { return prioritySize >= readCount*maxReadSize })
+	if otherReadCount == 0 || otherReadCount > senderCount*readCount/2 {
+		t.Errorf("%d reads of the priority peer waited for %d others, expected from 1 to half a round each", readCount, otherReadCount)
 	}
 }
 

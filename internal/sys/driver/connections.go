@@ -32,9 +32,10 @@ type connection struct {
 	isBlocked bool
 	// isDirty means that the connection is in streamTable.dirty.
 	isDirty bool
-	// isBulk means that the connection is in streamTable.bulkReads.
-	isBulk   bool
-	isClosed bool
+	// isBulk means that the connection is in streamTable.bulkReads, or with isPriority in priorityReads.
+	isPriority bool
+	isBulk     bool
+	isClosed   bool
 }
 
 type streamTable struct {
@@ -43,10 +44,10 @@ type streamTable struct {
 	// dirty lists the connections that the next flush writes.
 	dirty []*connection
 	// failed lists the connections whose failure could not be reported from where it was seen.
-	failed            []*connection
-	bulkReads         bulkReadQueue
-	hasDrainedBacklog bool
-	vectors           []unix.Iovec
+	failed                   []*connection
+	bulkReads, priorityReads bulkReadQueue
+	hasDrainedBacklog        bool
+	vectors                  []unix.Iovec
 }
 
 func (table *streamTable) hasUnfinishedWork() bool {
@@ -64,6 +65,7 @@ func (table *streamTable) addConnection(remote fabric.Endpoint) *connection {
 func (driver *Driver) Dial(to fabric.Endpoint) node.ConnectionID {
 	stream := driver.streams.addConnection(to)
 	stream.isConnecting, stream.isBlocked = true, true
+	driver.SetPeer(stream.id, to)
 	if err := driver.startConnect(stream); err != nil {
 		driver.failConnection(stream)
 	}
@@ -84,8 +86,12 @@ func (driver *Driver) startConnect(stream *connection) (err error) {
 	return driver.controlPoller(unix.EPOLL_CTL_ADD, stream.socket, readEvents|unix.EPOLLOUT, uint64(stream.id))
 }
 
-// SetPeer implements node.Network. Only a lab's emulator needs the peer.
-func (*Driver) SetPeer(node.ConnectionID, fabric.Endpoint) {}
+// SetPeer implements node.Network.
+func (driver *Driver) SetPeer(id node.ConnectionID, peer fabric.Endpoint) {
+	if stream := driver.streams.connections[id]; stream != nil && driver.IsPriorityPeer != nil {
+		stream.isPriority = driver.IsPriorityPeer(peer)
+	}
+}
 
 func (driver *Driver) acceptConnections() {
 	for range maxAcceptsPerPoll {
@@ -163,7 +169,7 @@ func (driver *Driver) readConnection(stream *connection, size int) {
 		driver.reportDisconnect(stream)
 	default:
 		if count == size {
-			driver.streams.bulkReads.addConnection(stream)
+			driver.streams.getReadQueue(stream).addConnection(stream)
 			driver.loop.hasPendingWork = true
 		}
 		driver.counters.streamBytesReceived.Add(uint64(count))

@@ -51,6 +51,8 @@ type Driver struct {
 	Prefetcher node.DatagramPrefetcher
 	// Batcher, if set before Run, tells how long input may wait on a contended host.
 	Batcher node.InputBatcher
+	// IsPriorityPeer, if set before Run, selects the few peers whose bulk input has its own rounds, and half of the time.
+	IsPriorityPeer func(fabric.Endpoint) bool
 
 	local   fabric.Endpoint
 	machine node.Machine

@@ -121,7 +121,7 @@ func (driver *Driver) runIteration(startedAt fabric.Instant) error {
 		// Usually the flush took everything, and the machine has nothing to add: no poll is needed.
 		driver.advanceMachine(driver.drainLiveness())
 	}
-	if len(driver.streams.bulkReads.connections) > 0 {
+	if len(driver.streams.bulkReads.connections)+len(driver.streams.priorityReads.connections) > 0 {
 		driver.loop.advanceTime = Now().Sub(now)
 	}
 	if driver.streams.hasUnfinishedWork() {
@@ -151,6 +151,7 @@ func (driver *Driver) pollInput(polledAt fabric.Instant) error {
 	}
 	driver.loop.hasUnreadInput = true
 	driver.streams.bulkReads.continueRound()
+	driver.streams.priorityReads.continueRound()
 	startedAt, inputTime := fabric.Instant(0), minInputTime
 	for index := range eventCount {
 		// A burst on many connections must not keep the timers from running.
@@ -194,8 +195,13 @@ func (driver *Driver) pollInput(polledAt fabric.Instant) error {
 	if eventCount < maxEventsPerPoll {
 		driver.loop.completePollAt = polledAt
 	}
-	driver.readBulkConnections(clampInputTime(driver.loop.advanceTime))
-	driver.loop.hasUnreadInput = eventCount == maxEventsPerPoll || driver.streams.bulkReads.roundLength > 0
+	bulkTime := clampInputTime(driver.loop.advanceTime)
+	if driver.streams.priorityReads.roundLength > 0 && driver.streams.bulkReads.roundLength > 0 {
+		bulkTime /= 2
+	}
+	driver.readBulkConnections(&driver.streams.priorityReads, bulkTime)
+	driver.readBulkConnections(&driver.streams.bulkReads, bulkTime)
+	driver.loop.hasUnreadInput = eventCount == maxEventsPerPoll || driver.streams.bulkReads.roundLength+driver.streams.priorityReads.roundLength > 0
 	driver.reportFailures()
 	return nil
 }
