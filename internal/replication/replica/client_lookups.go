@@ -57,7 +57,8 @@ func (partial *partialTable) listPending() []*lookup {
 
 // lookups is a Client's state of its partial imports.
 type lookups struct {
-	imports []*Import
+	// inherited holds at least the imports with partialTable.hasInherited.
+	imports, inherited []*Import
 	// queue holds the lookups that may be ready to ask or resolve.
 	queue []*lookup
 	// isFillDue means that some import may have no staged copy.
@@ -249,14 +250,16 @@ func (lookups *feedLookups) repeatKeys(imported *Import) {
 func (c *Client) advanceLookups(now fabric.Instant) {
 	set := &c.lookups
 	if len(set.imports) == 0 {
-		set.queue, c.backlog.hasLookups = nil, false
+		set.queue, set.inherited, c.backlog.hasLookups = nil, nil, false
 		return
 	}
-	for _, imported := range set.imports {
-		if imported.partial.hasInherited {
+	hasInherited := func(imported *Import) bool { return imported.partial != nil && imported.partial.hasInherited }
+	for _, imported := range set.inherited {
+		if hasInherited(imported) {
 			c.dropInherited(now, imported)
 		}
 	}
+	set.inherited = slices.DeleteFunc(set.inherited, func(imported *Import) bool { return !hasInherited(imported) })
 	for budget := lookupBudget; len(set.queue) > 0 && budget > 0; {
 		queue, preferred := set.queue[:min(len(set.queue), budget)], c.rankFeeds().preferred
 		if set.queue, budget = set.queue[len(queue):], budget-len(queue); len(set.queue) == 0 {

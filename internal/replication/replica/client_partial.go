@@ -176,6 +176,7 @@ func (c *Client) makePartial(now fabric.Instant, imported *Import) {
 		imported.staging.equal = 0
 		return
 	}
+	c.lookups.inherited = append(c.lookups.inherited, imported)
 	imported.watchIPs()
 	c.config.Partial.InstallPartialTable(now, imported, 0)
 }
