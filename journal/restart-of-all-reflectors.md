@@ -43,10 +43,13 @@ The full-size runs are single ones on a shared host, so each row has the figure 
 | Each reflector held 215,000 pulls, one per switch and tenant segment. Their map, its scan at every step, and its garbage took a sixth of the CPU time | The offers of switches wait in the backlog, from which a scope takes its own. Rounds test first what they last waited for | At most 12,000 pulls. With the next row, 2.8 s of CPU time became 2.4 |
 | A switch answers in order, and the first requests were for the largest tables. A scope's request to the same switch waited for up to 2 s | Large tables are requested last, and a scope from a switch that owes no answer | The first scoped round ends before the load, not with it. The choice of the switch alone did not do that, because each switch's own differing offer needs a request |
 | The collector ran about ten times while the heap grew from 4 MB, and took 14% of the first 2.4 s | A reflector first collects at 32 MB | not measured alone |
+| On a slow reflector the window of 131,072 records held 2 s of merging, ahead of routes and of the answers to markers | A recovery starts with 16,384, and grows to 250 ms of the highest merge rate that it has seen | In a simulator that charges CPU time, 8 reflectors and 150,000 addresses at a 27th of the speed: 147 to 250 late moves of up to 8.9 s, then 34 to 38 of up to 1.7 s (three seeds). At a 20th both pass, where release 0.4 had 680. At a 36th both have over 600 |
+
+A window of the *mean* rate times a fixed time was rejected on paper: it shrinks for ever once the round trip exceeds that time, as on a saturated host.
 
 ## Costs
 
-A small reflector's heap can reach 32 MB before its first collection. A stream needs one more `read` for over 4 KiB while the loop is behind.
+A recovery can take one more round trip while its window grows. A small reflector's heap can reach 32 MB before its first collection. A stream needs one more `read` for over 4 KiB while the loop is behind.
 
 ## What stands in the way
 

@@ -118,3 +118,35 @@ func TestScopeOvertakesTheBacklogOfASwitchAndLargeTablesComeLast(t *testing.T) {
 		t.Errorf("requested %v, expected 900, a window of small tables, and 800", *requests)
 	}
 }
+
+func TestWindowOfARecoveryFollowsTheMergeRate(t *testing.T) {
+	const tableSize = 500
+	// countInFlight answers batchSize requests per 100 ms, and returns the number that is outstanding then.
+	countInFlight := func(batchSize int) int {
+		f := newFixtureWithMesh(nil)
+		f.first = f.OpenSession(firstSwitch, wire.RoleSwitch)
+		f.first.IgnoresMarkers = true
+		f.introduceSwitch(f.first, 1, peeringtest.NewIntroduction())
+		requests, offer := recordRequests(f.first), &wire.Offer{}
+		for _, vni := range listVNIs(1000) {
+			offer.Segments = append(offer.Segments, wire.SegmentDigest{VNI: vni, RecordCount: tableSize, Digest: 1})
+		}
+		f.send(f.first, offer)
+		for range 5 {
+			for _, vni := range (*requests)[:batchSize] {
+				records := make([]fabric.Address, tableSize)
+				for index := range records {
+					records[index] = newAddress(vni, index, 1, 1)
+				}
+				f.first.Send(newCopy(records...))
+				f.first.Send((*wire.SegmentsComplete)(newOffer(records...)))
+			}
+			*requests = (*requests)[batchSize:]
+			f.RunFor(100 * time.Millisecond)
+		}
+		return len(*requests)
+	}
+	if slowCount, fastCount := countInFlight(1), countInFlight(15); slowCount*tableSize > 10_000 || fastCount < 4*slowCount {
+		t.Errorf("%d tables are in flight after slow merges and %d after fast ones, expected under 10,000 records and 4 times as many", slowCount, fastCount)
+	}
+}

@@ -96,6 +96,7 @@ type Server struct {
 	hasDelegations bool
 	// pullCount is the number of pulls from working sessions, as of the last requests.
 	pullCount int
+	window    pullWindow
 	// isReadinessDue means that some switch may have an outdated Readiness.
 	isReadinessDue bool
 	// hasWaitingJoins means that some join may need a scoped round. urgent holds the tables of the open ones.
@@ -216,6 +217,7 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	if s.IsRestoring() {
 		return false
 	}
+	s.window.update(now)
 	s.sendRequests(now)
 	s.sendVacatedRacks(now)
 	s.retention.advanceVerification(now)
@@ -245,13 +247,13 @@ func (s *Server) isLoading() bool {
 	return s.IsRestoring() || s.pullCount > s.config.Parameters.JoinWindow && !s.Tracker.HasRecovered()
 }
 
-// sendRequests keeps about PullWindow records in flight. More would only fill the queues that liveness and changes share.
+// sendRequests keeps about getPullWindow records in flight. More would only fill the queues that liveness and changes share.
 func (s *Server) sendRequests(now fabric.Instant) {
 	if !s.hasRequests {
 		return
 	}
 	s.requestScopes()
-	credit, busyCount := s.config.Parameters.PullWindow, 0
+	credit, busyCount := s.getPullWindow(), 0
 	for _, p := range s.peers {
 		if p.hasRequests() || p.outstandingCost > 0 {
 			busyCount++

@@ -96,6 +96,7 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 	records, serials := p.relays.takeSerials(message)
 	if message.IsBulk {
 		s.Counters.BulkRecordsReceived += uint64(len(records))
+		s.window.mergedCost += len(records)
 	}
 	var segment *serverSegment
 	var answered pull
