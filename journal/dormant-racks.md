@@ -21,7 +21,8 @@ A rack process stores its VMs by rack ID. An ID that its file lacks may be misty
 - A reload that keeps a rack with attached VMs, and brings its entry, is refused. The operator has either undone the retirement and left the entry, or reuses the ID while the old guests are connected.
 
 The entry's time only tells two retirements apart. A counter would begin again when somebody prunes the list, and an order of times would depend on the operator's clock.
-The entry goes to one process, because a rack that has moved away from a dead process is alive in another. It names that process by `listen`: a name failed two scripts that look for retired names in the file.
+The entry names its process by `listen`: a name failed two scripts that look for retired names in the file. At first only that process got it, to protect a live rack from an entry that is typed for a process which it has left.
+[That leaked](bugs/retired-rack-returns-at-another-address.md), so the process that has the ID gets it too. Such an entry belongs in the former process's own file, and the live one refuses it at a reload or `restart`.
 A rack whose entry was deleted by hand before `retire` has no known process, so its entry goes to all.
 
 **Costs.** A file that omits a rack now stops the process's other racks too, as any invalid file does. Handwritten files need the entry after `retire --admin`; the error says so.

@@ -72,7 +72,7 @@ func checkOmittedRacks(records map[string][]byte, settings config.RackHost) (ref
 	}
 	for _, id := range slices.Sorted(maps.Keys(vmCounts)) {
 		refusal = errors.Join(refusal, fmt.Errorf("racks lacks rack %d, of which the VM store has %d attached VMs: "+
-			"correct racks, or add the rack to retired_racks to delete those", id, vmCounts[id]))
+			"correct racks, or add the rack to retired_racks in this process's file to delete those", id, vmCounts[id]))
 	}
 	return refusal
 }

@@ -9,6 +9,8 @@ A guest of the retired rack and the VNI's next tenant exchange 20 of 20 datagram
 
 **Cause:** [the entry names the process by `listen`](../dormant-racks.md#the-rule), whereas its `data_dir` follows its name. An entry that matches no process is ignored.
 
-0.4 fails the script too. Not fixed.
+0.4 fails the script too.
+
+**Fix:** the process that has the ID gets the entry too. One that returns elsewhere without the ID refuses to start. `TestRetirementFollowsReusedID` shows it too.
 
 **Test:** `test/bugs/storage/retired_rack_returns_at_another_address.py`.

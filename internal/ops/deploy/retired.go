@@ -16,7 +16,7 @@ import (
 // everyProcess is the Listen of a rack that had left the inventory before its retirement.
 const everyProcess = "*"
 
-// retiredRack goes to the file of the rack process at Listen, which need not be in the inventory.
+// retiredRack goes to the file of the rack process at Listen, which need not be in the inventory, and to that of the process with its ID.
 type retiredRack struct {
 	Rack   config.RetiredRack `yaml:",inline"`
 	Listen string             `yaml:"listen"`
@@ -31,13 +31,28 @@ func (check *validator) requireRetiredRacks(source *Inventory) {
 	}
 }
 
-// indexRetiredRacks returns the entries of retired_racks by listen.
+// indexRetiredRacks returns the entries of retired_racks by the listen of each process that gets them.
 func (source *Inventory) indexRetiredRacks() map[string][]config.RetiredRack {
-	byProcess := map[string][]config.RetiredRack{}
+	byProcess, processes := map[string][]config.RetiredRack{}, source.indexRackProcesses()
 	for _, entry := range source.RetiredRacks {
 		byProcess[entry.Listen] = append(byProcess[entry.Listen], entry.Rack)
+		// The former process may have returned at another address.
+		if listen := processes[entry.Rack.ID]; listen != "" && listen != entry.Listen && entry.Listen != everyProcess {
+			byProcess[listen] = append(byProcess[listen], entry.Rack)
+		}
 	}
 	return byProcess
+}
+
+// indexRackProcesses returns the listen of each rack's process.
+func (source *Inventory) indexRackProcesses() map[fabric.RackID]string {
+	processes := map[fabric.RackID]string{}
+	for _, host := range source.RackProcesses {
+		for _, current := range host.Racks {
+			processes[current.ID] = host.Listen.String()
+		}
+	}
+	return processes
 }
 
 // listRetiredRacks returns the new entries of retired_racks for removal.
@@ -45,12 +60,7 @@ func (source *Inventory) listRetiredRacks(removal Removal) (entries []retiredRac
 	if removal.RetiredAt.IsZero() {
 		return nil
 	}
-	processes := map[fabric.RackID]string{}
-	for _, host := range source.RackProcesses {
-		for _, current := range host.Racks {
-			processes[current.ID] = host.Listen.String()
-		}
-	}
+	processes := source.indexRackProcesses()
 	for _, id := range removal.Racks {
 		if processes[id] != "" || removal.HasRecords {
 			entries = append(entries, retiredRack{config.RetiredRack{ID: id, Time: removal.RetiredAt.UTC().Truncate(time.Second)}, cmp.Or(processes[id], everyProcess)})

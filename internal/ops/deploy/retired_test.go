@@ -35,3 +35,13 @@ func TestRemoveRecordsRetirementForRackProcess(t *testing.T) {
 		}
 	}
 }
+
+func TestRetirementFollowsReusedID(t *testing.T) {
+	source, err := parseInventory("inventory.yaml", []byte(testInventory+"retired_racks: [{id: 2, time: 2026-01-01T00:00:00Z, listen: '192.0.2.77:1'}]\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if files, err := source.RenderConfigs(); err != nil || !strings.Contains(files["racks-1"].Content, "retired_racks:") {
+		t.Errorf("the process of the new rack 2 has the file\n%s\nand the error is %v", files["racks-1"].Content, err)
+	}
+}
