@@ -37,6 +37,6 @@ The cost: if the rack processes restart together with the loss of every table, t
 - A network or subnet without a port in any rack is lost, and nobody reports it. If it is created again, a late restore still gives a conflict, which is reported.
 - A VM without a device has no port, so neither the lab nor the simulator exercises the recovery. I first deleted the checker's exemption for lost networks, and seed 47302028 with `--ip-reuse --routing --focus on_demand` failed. It is back, for kills that coincide.
 - After that hour, or with a conflict, the switch has the reason `subnet_lost` until the subnet is added again. It waits until the version is 5 s old, because a rack usually learns a new subnet before its second switch.
-- A rack process that is paused or cut off from before a removal until the loss of all tombstones, does not restart, and still has a port in that subnet, revives it, as a backup would (by reading; no script). That can leak to the VNI's next tenant.
+- A rack process that has missed a removal revives the subnet if its switches have also lost [their logs](switch-record-log.md).
 
 Cost: two link entries and one message.

@@ -91,6 +91,11 @@ func (address *Address) IsCollectable(horizon Timestamp) bool {
 	return address.IsWithdrawn() && address.WithdrawnAt < horizon.Seconds() && address.GetClaimTime() < horizon
 }
 
+// PrecedesWatermark reports whether every reflector has stored address, or a later record, by the collection watermark.
+func (address *Address) PrecedesWatermark(watermark Timestamp) bool {
+	return address.GetClaimTime() < watermark && (!address.IsWithdrawn() || address.IsCollectable(watermark))
+}
+
 // Location returns the rack that traffic is forwarded to, or NoRack for a tombstone.
 func (address *Address) Location() RackID {
 	if address.IsWithdrawn() {
@@ -155,6 +160,11 @@ type Attachment struct {
 	IsUntested bool
 	// IsExpired marks a link that is LinkDown, of a rack that has had no working link for the address timeout.
 	IsExpired bool
+}
+
+// CompareLinks orders attachments by rack, and then by switch.
+func CompareLinks(left, right Attachment) int {
+	return cmp.Or(cmp.Compare(left.Rack, right.Rack), cmp.Compare(left.Switch, right.Switch))
 }
 
 // MaxAttachmentDigestCount is the number of groups into which AttachmentDigests splits the racks.

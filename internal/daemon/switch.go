@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/edge"
+	"bilvane.example/evpn/internal/sys/recordlog"
 )
 
 // RunSwitch runs an edge switch until ctx is canceled.
@@ -32,6 +33,11 @@ func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logg
 		}
 	}
 	machine := edge.New(settings, process.getEnvironment())
+	if settings.Path != "" {
+		log, contents := recordlog.Open(recordlog.GetPath(settings.Path), logger)
+		defer log.Close()
+		machine.RestoreRecords(log, contents)
+	}
 
 	process.handleStatus(func(now fabric.Instant) (api.Status, any) {
 		detail := machine.GetStatus(now)

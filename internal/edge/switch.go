@@ -39,6 +39,8 @@ type Switch struct {
 	awaitingIPs ipQueue
 	// received is reused for the packet being handled.
 	received packet.Packet
+	// joinedRecords is reused for one bucket of a table.
+	joinedRecords []fabric.Address
 }
 
 // New returns a switch without a table.
@@ -213,6 +215,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	deadline = min(deadline, s.paths.AdvanceRemovals(now, gracePeriod))
 	s.feeds.AdvanceRacks()
 	s.feeds.AdvanceReplica(now)
+	s.feeds.LogExpiryMarks()
 	s.handshakes.Advance(now, &s.paths)
 	deadline = min(deadline, s.router.Advance(now))
 	s.releaseAwaitingFrames(now)

@@ -144,3 +144,15 @@ func TestRestartedRackReturnsOnlyADefinitionFromASwitch(t *testing.T) {
 		t.Errorf("the restarted rack answers %+v to a switch with an empty table, expected the definition", answers)
 	}
 }
+
+func TestEmptyFabricErasesNoRemoval(t *testing.T) {
+	vm, f := makeVM(1, true), newFixture(t, nil)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Port: &recordingPort{}}))
+	rack := f.host.racksByID[testRack]
+	for _, version := range []fabric.Sequence{5, 0} {
+		f.host.Router.applySubnet(rack, vrf.SubnetState{VNI: vm.VNI, Version: version, IsCurrent: true})
+	}
+	if state := rack.getSubnetState(vm.VNI); state.Version != 5 {
+		t.Errorf("the rack has %+v, expected the removal with version 5", state)
+	}
+}

@@ -9,6 +9,9 @@ Every node is settled, and that tenant's guest and a server of the former networ
 
 **Cause:** `SubnetState.Replaces` makes a rack forget the removal when a switch with an empty table reports version 0. So it has nothing with which to [contradict the backup](restore-leaks-reassigned-subnet.md).
 
-0.4 fails the script too. Not fixed.
+0.4 fails the script too.
+
+**Fix:** no lower version replaces a rack's state any more, which also deletes the switch's guess of whether a version is still in flight. [The switches log the removal](../switch-record-log.md) too.
+The cost: after the loss of every table and of fabric time, a VNI that a rack knows as removed cannot be routed until the clock has passed that removal, or its ports are detached. `TestEmptyFabricErasesNoRemoval` shows it too.
 
 **Test:** `test/bugs/networks/late_restore_revives_removed_subnet.py`.

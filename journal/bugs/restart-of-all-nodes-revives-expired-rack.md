@@ -4,6 +4,6 @@
 
 **Cause,** by the tester's reading: no disk holds the mark of the expiry.
 
-**Not fixed,** and not attempted yet.
+**Fix:** [the other switches log the marks](../switch-record-log.md), and upload them after their start.
 
-**Test:** `core/restart_of_all_nodes_revives_expired_rack`, an expected failure.
+**Test:** `core/restart_of_all_nodes_revives_expired_rack`, and `edge.TestRestartedSwitchUploadsExpiryMarks`.

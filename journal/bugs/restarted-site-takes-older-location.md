@@ -4,6 +4,6 @@
 
 **Cause,** by the tester's reading: a switch stores nothing, and a reflector that is not one of the two acknowledging disks commits only every 500 ms. The recovery skips the silent sites.
 
-**Not fixed,** and not attempted yet. The switch would need its moves on a disk. The script stops the reflector before the last three moves, because on a slow host a commit covered all of them in 2 runs.
+**Fix:** [the switch logs its moves](../switch-record-log.md), which has the costs and what remains. The script stops the reflector before the last three moves, because on a slow host a commit covered all of them in 2 runs.
 
-**Test:** `core/restarted_site_takes_older_location`, an expected failure.
+**Test:** `core/restarted_site_takes_older_location`, and `edge.TestRestartedSwitchTakesNoOlderLocation`.

@@ -57,10 +57,10 @@ func (state *SubnetState) IsEqual(other *SubnetState) bool {
 	return state.Version == other.Version && state.Network == other.Network && (state.Subnet == nil || IsEqual(state.Subnet, other.Subnet))
 }
 
-// Replaces reports whether a rack that has known takes state from a switch. A conflict changes no version. A fabric
-// that has lost every record has the version zero, and gets a routed subnet back from the rack.
+// Replaces reports whether a rack that has known takes state from a switch. A conflict changes no version. No lower
+// version replaces one, not even that of a fabric that has lost every record: a later restore may revive what the rack knows to be removed.
 func (state *SubnetState) Replaces(known *SubnetState) bool {
-	return state.Version > known.Version || state.IsCurrent && (state.Version == known.Version || state.Version == 0 && known.Network == 0)
+	return state.Version > known.Version || state.IsCurrent && state.Version == known.Version
 }
 
 // Slot is the content of one slot of a rack. Declaration is nil if that is free.

@@ -31,6 +31,8 @@ type Device struct {
 	// Arrivals may be nil. InputDelay is the least time for which the datagram being handled has waited in its socket.
 	Arrivals   node.ArrivalClock
 	InputDelay time.Duration
+	// RecordLog may be nil.
+	RecordLog RecordLog
 	// Phase is a constant in [0, 1), which spreads the periodic work of different switches.
 	Phase float64
 	Clock clock.Clock

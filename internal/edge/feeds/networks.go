@@ -13,8 +13,12 @@ func (s *Set) receiveNetworkRecords(now fabric.Instant, f *feed, message *wire.N
 	f.networks.NoteRecords(message)
 	var merged []*vrf.Record
 	for _, record := range message.Records {
+		previous := s.Networks.Get(record.Key)
 		if f.networks.NoteEcho(record); !s.Networks.Merge(record) {
 			continue
+		}
+		if s.RecordLog != nil && (record.IsRemoval() || previous != nil && previous.IsRemoval()) {
+			s.RecordLog.AppendNetworkRecord(record)
 		}
 		if merged = append(merged, record); record.Kind <= vrf.KindSubnet {
 			s.tenants.ReviewNetwork(now, vrf.NetworkID(record.Owner))

@@ -47,6 +47,8 @@ type Set struct {
 	// leaseEpoch counts the ends of device.Service.IsOnline.
 	leaseEpoch uint32
 	advertiser advertiser
+	floors     floorTable
+	marks      expiryMarks
 	clock      clockFollower
 }
 

@@ -77,9 +77,7 @@ func (r *Router) compareSubnet(l *links.Link, reported *vrf.SubnetState, answers
 		return answers
 	}
 	own := r.Networks.GetSubnetState(reported.VNI)
-	// The lack of a recent version is no sign that the fabric has lost its records.
-	mayBeInFlight := own.Version == 0 && time.Duration(r.Clock.Read(r.ExchangedAt)-fabric.Timestamp(reported.Version)).Abs() < maxFeedLag
-	own.IsCurrent = r.HasTable && r.IsMeshComplete() && !mayBeInFlight
+	own.IsCurrent = r.HasTable && r.IsMeshComplete()
 	if reported.Contradicts(&own) && reported.Version > r.racks.contradicted[own.VNI] {
 		if r.racks.contradicted == nil {
 			r.racks.contradicted = map[fabric.VNI]fabric.Sequence{}

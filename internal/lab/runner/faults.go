@@ -17,6 +17,7 @@ import (
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/sys/driver"
+	"bilvane.example/evpn/internal/sys/recordlog"
 )
 
 // injection is a fault that has been applied.
@@ -118,8 +119,10 @@ func (instance *lab) snapshotStores(ctx context.Context, reflectors []topology.N
 func (instance *lab) prepareDisk(id topology.NodeID, disk scenario.Disk) error {
 	path := instance.getDataPath(id)
 	switch {
-	case instance.Topology.Nodes[id].Role != scenario.RoleReflector || disk == scenario.DiskKeep:
+	case disk == scenario.DiskKeep:
 		return nil
+	case instance.Topology.Nodes[id].Role != scenario.RoleReflector:
+		return os.RemoveAll(recordlog.GetPath(instance.GetNodePath(id, ".yaml")))
 	case disk == scenario.DiskCorrupt:
 		return visitFiles(path, corruptFile)
 	}

@@ -77,7 +77,12 @@ func Rename(oldPath, newPath string) error {
 	if err := os.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(newPath))
+	return SyncParent(newPath)
+}
+
+// SyncParent returns once the directory entry of path is durable.
+func SyncParent(path string) error {
+	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,51 @@
+package feeds
+
+import (
+	"maps"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
+)
+
+// floorTable has the moves and withdrawals of the switch's previous process. One takes effect only in place of an older record that a
+// reflector sends, so it adds no address to a table.
+type floorTable struct {
+	byKey map[fabric.Key]fabric.Address
+	// watermark is the last that byKey was pruned for.
+	watermark fabric.Timestamp
+}
+
+// SetFloors precedes the first session.
+func (s *Set) SetFloors(addresses []fabric.Address) {
+	s.floors.byKey = make(map[fabric.Key]fabric.Address, len(addresses))
+	for _, address := range addresses {
+		s.floors.byKey[address.Key] = address
+	}
+}
+
+// raiseRecords overwrites each of records, from f, that is older than its floor, and gives the reflector that floor.
+// Once that hears every other reflector it takes no copy, and a table with a later record than the fabric's would never converge.
+func (s *Set) raiseRecords(f *feed, records []fabric.Address) {
+	floors := &s.floors
+	if watermark := s.client.GetWatermark(); len(floors.byKey) > 0 && watermark > floors.watermark {
+		floors.watermark = watermark
+		maps.DeleteFunc(floors.byKey, func(_ fabric.Key, floor fabric.Address) bool { return floor.PrecedesWatermark(watermark) })
+	}
+	if len(floors.byKey) == 0 {
+		floors.byKey = nil
+		return
+	}
+	if f.status.IsMeshComplete || !f.replica.NeedsCopies() {
+		return
+	}
+	var raised []fabric.Address
+	for index := range records {
+		// A lower version with a later claim is of a VM that has got the address after a collection.
+		if floor, isKnown := floors.byKey[records[index].Key]; isKnown && floor.Supersedes(&records[index]) && floor.GetClaimTime() >= records[index].GetClaimTime() {
+			records[index], raised = floor, append(raised, floor)
+		}
+	}
+	if len(raised) > 0 {
+		f.connection.Send(&wire.Addresses{IsBulk: true, Records: raised})
+	}
+}

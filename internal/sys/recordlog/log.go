@@ -1,0 +1,217 @@
+// Package recordlog is the file in which a switch keeps the records that it must not step back from after a restart. One goroutine
+// writes, and the loop never waits for it. Nothing is confirmed on the strength of the file, so a switch carries on without it.
+package recordlog
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/sys/atomicfile"
+)
+
+const (
+	// The file is rewritten once it has grown by minGrowth, and by its size after the last rewrite.
+	minGrowth = 1 << 20
+	// maxPendingSize bounds the addresses that wait for a stalled or failing disk.
+	maxPendingSize = 4 << 20
+	// retryInterval follows a failed write, and closeTimeout bounds the wait for the last one.
+	retryInterval, closeTimeout = 10 * time.Second, time.Second
+)
+
+// Log implements device.RecordLog.
+type Log struct {
+	path                    string
+	logger                  *slog.Logger
+	wakeup, closing, closed chan struct{}
+
+	mutex   sync.Mutex
+	pending []byte
+	// needsSync means that pending has more than addresses, which must outlast a power loss.
+	needsSync bool
+	watermark fabric.Timestamp
+
+	// The writer owns the remaining fields. file is nil before its first write, and after an error.
+	file              *appendFile
+	size, rewriteSize int
+	hasFailed         bool
+}
+
+// GetPath returns the file of the switch whose configuration is at configPath. systemd sets STATE_DIRECTORY for a unit with StateDirectory.
+func GetPath(configPath string) string {
+	stateDirectory, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	return filepath.Join(cmp.Or(stateDirectory, filepath.Dir(configPath)), filepath.Base(configPath)+".records")
+}
+
+// Open reads the file at path, which is created at the first entry.
+func Open(path string, logger *slog.Logger) (*Log, device.LoggedRecords) {
+	log := &Log{path: path, logger: logger, wakeup: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{})}
+	data, err := readFile(path)
+	contents, damagedCount := decodeEntries(data)
+	if err != nil || damagedCount > 0 {
+		logger.Warn("cannot read all of the record log", "path", path, "damaged_entries", damagedCount, "error", err)
+	}
+	log.size, log.rewriteSize = len(data), 2*entrySize*(len(contents.Addresses)+len(contents.Removals)+len(contents.ExpiryMarks))+minGrowth
+	if len(data)%entrySize != 0 {
+		log.rewriteSize = 0
+	}
+	go log.runWriter()
+	return log, contents
+}
+
+func readFile(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// AppendAddress implements device.RecordLog.
+func (log *Log) AppendAddress(address *fabric.Address, watermark fabric.Timestamp) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if log.watermark = watermark; len(log.pending) < maxPendingSize {
+		log.wakeWriter()
+		log.pending = appendAddress(log.pending, address)
+	}
+}
+
+// AppendNetworkRecord implements device.RecordLog.
+func (log *Log) AppendNetworkRecord(record *vrf.Record) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	var kind byte = kindDefinition
+	if record.IsWithdrawn() {
+		kind = kindRemoval
+	}
+	log.wakeWriter()
+	log.pending, log.needsSync = appendNetworkRecord(log.pending, kind, record), true
+}
+
+// AppendAttachment implements device.RecordLog.
+func (log *Log) AppendAttachment(record *fabric.Attachment) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.wakeWriter()
+	log.pending, log.needsSync = appendAttachment(log.pending, record), true
+}
+
+// wakeWriter needs the mutex, and precedes an append.
+func (log *Log) wakeWriter() {
+	if len(log.pending) == 0 {
+		select {
+		case log.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Close writes the pending entries, unless the disk stalls.
+func (log *Log) Close() {
+	close(log.closing)
+	select {
+	case <-log.closed:
+	case <-time.After(closeTimeout):
+	}
+}
+
+func (log *Log) runWriter() {
+	defer close(log.closed)
+	defer log.closeFile()
+	for isClosing := false; !isClosing; {
+		wakeup, retry := log.wakeup, (<-chan time.Time)(nil)
+		if log.hasFailed {
+			wakeup, retry = nil, time.After(retryInterval)
+		}
+		select {
+		case <-wakeup:
+		case <-retry:
+		case <-log.closing:
+			isClosing = true
+		}
+		for log.writePending() {
+		}
+	}
+}
+
+// writePending reports whether it has written something.
+func (log *Log) writePending() bool {
+	log.mutex.Lock()
+	// The loop appends only beyond batch, which stays in pending until it is written.
+	batch, needsSync, watermark := log.pending, log.needsSync, log.watermark
+	log.needsSync = false
+	log.mutex.Unlock()
+	if len(batch) == 0 {
+		return false
+	}
+	var err error
+	if log.hasFailed || log.size+len(batch) > log.rewriteSize {
+		err = log.rewriteFile(batch, watermark)
+	} else {
+		err = log.appendToFile(batch, needsSync)
+	}
+	if err != nil && !log.hasFailed {
+		log.logger.Warn("cannot write the record log", "error", err)
+	}
+	if log.hasFailed = err != nil; log.hasFailed {
+		return false
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if log.pending = append(batch[:0], log.pending[len(batch):]...); len(log.pending) == 0 && cap(log.pending) > os.Getpagesize() {
+		log.pending = nil
+	}
+	return true
+}
+
+func (log *Log) appendToFile(batch []byte, needsSync bool) (err error) {
+	if log.file == nil {
+		if log.file, err = openAppendFile(log.path); err != nil {
+			return err
+		}
+	}
+	if err = log.file.appendData(batch); err == nil && needsSync {
+		err = errors.Join(log.file.Sync(), atomicfile.SyncParent(log.path))
+	}
+	log.size += len(batch)
+	return err
+}
+
+// rewriteFile also follows an error, after which the file may end in a part of an entry.
+func (log *Log) rewriteFile(batch []byte, watermark fabric.Timestamp) error {
+	log.closeFile()
+	replacement, err := atomicfile.Create(log.path, 0o600)
+	if err != nil {
+		return err
+	}
+	defer replacement.Discard()
+	data, err := readFile(log.path)
+	if err != nil {
+		return err
+	}
+	contents, _ := decodeEntries(append(data[:len(data)-len(data)%entrySize], batch...))
+	data = encodeEntries(contents, watermark)
+	log.size, log.rewriteSize = len(data), 2*len(data)+minGrowth
+	if _, err := replacement.Write(data); err != nil {
+		return err
+	}
+	return replacement.Commit()
+}
+
+func (log *Log) closeFile() {
+	if log.file != nil {
+		// Each write has reported its error.
+		_ = log.file.Close()
+		log.file = nil
+	}
+}

@@ -1,0 +1,110 @@
+package recordlog
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/vrf"
+	"bilvane.example/evpn/internal/edge/device"
+)
+
+func makeAddress(index, sequence int) fabric.Address {
+	return fabric.Address{
+		Key: fabric.Key{VNI: fabric.MaxVNI, MAC: fabric.MAC(index)}, Sequence: fabric.Sequence(sequence), Revision: fabric.Timestamp(sequence + 1), Rack: 3, IP: 4, Mobility: 5,
+	}
+}
+
+// appendEntries runs one process, and returns what it has read.
+func appendEntries(path string, watermark fabric.Timestamp, addresses []fabric.Address, records ...*vrf.Record) device.LoggedRecords {
+	log, contents := Open(path, slog.New(slog.DiscardHandler))
+	defer log.Close()
+	for index := range addresses {
+		log.AppendAddress(&addresses[index], watermark)
+	}
+	for _, record := range records {
+		log.AppendNetworkRecord(record)
+	}
+	return contents
+}
+
+func expectContents(t *testing.T, path string, expected device.LoggedRecords) {
+	t.Helper()
+	if contents := appendEntries(path, 0, nil); !reflect.DeepEqual(contents, expected) {
+		t.Errorf("read %+v, expected %+v", contents, expected)
+	}
+}
+
+func TestLogKeepsLastEntryOfEachKey(t *testing.T) {
+	path, deleted := filepath.Join(t.TempDir(), "records"), makeAddress(1, 2)
+	deleted.Withdraw(1e12, false)
+	removed, readded := &vrf.Record{Key: vrf.GetNetworkKey(7), Sequence: 1}, &vrf.Record{Key: vrf.GetSubnetKey(8, 100), Sequence: 1}
+	if appendEntries(path, 0, nil); !os.IsNotExist(os.Remove(path)) {
+		t.Error("a log without entries has a file")
+	}
+	appendEntries(path, 0, []fabric.Address{makeAddress(2, 9), makeAddress(1, 1)}, removed, readded)
+	appendEntries(path, 0, []fabric.Address{deleted, makeAddress(2, 1)}, &vrf.Record{Key: readded.Key, Sequence: 2, Value: &vrf.Subnet{}})
+	expectContents(t, path, device.LoggedRecords{Addresses: []fabric.Address{deleted, makeAddress(2, 1)}, Removals: []*vrf.Record{removed}})
+}
+
+func TestLogKeepsMarksOfRacksThatHaveNotReturned(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records")
+	expired := fabric.Attachment{Rack: 1, Switch: 2, Sequence: 3, Endpoint: fabric.Endpoint{IP: 4, Port: 5}, IsExpired: true}
+	log, _ := Open(path, slog.New(slog.DiscardHandler))
+	for _, record := range []fabric.Attachment{{Rack: 1, Switch: 1, IsExpired: true}, expired, {Rack: 1, Switch: 1}} {
+		log.AppendAttachment(&record)
+	}
+	log.Close()
+	expectContents(t, path, device.LoggedRecords{Addresses: []fabric.Address{}, ExpiryMarks: []fabric.Attachment{expired}})
+}
+
+func TestDamageCostsOnlyItsEntry(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records")
+	appendEntries(path, 0, []fabric.Address{makeAddress(1, 1), makeAddress(2, 1), makeAddress(3, 1)})
+	data, err := os.ReadFile(path)
+	if err == nil {
+		data[5]++
+		err = os.WriteFile(path, data[:len(data)-1], 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	appendEntries(path, 0, []fabric.Address{makeAddress(4, 1)})
+	expectContents(t, path, device.LoggedRecords{Addresses: []fabric.Address{makeAddress(2, 1), makeAddress(4, 1)}})
+}
+
+func TestRewriteDropsOnlyWhatPrecedesTheWatermark(t *testing.T) {
+	path, removal := filepath.Join(t.TempDir(), "records"), &vrf.Record{Key: vrf.GetNetworkKey(7), Sequence: 1}
+	appendEntries(path, 0, []fabric.Address{makeAddress(1, 98), makeAddress(2, 99)}, removal)
+	var moves []fabric.Address
+	for index := range 2 * minGrowth / entrySize {
+		moves = append(moves, makeAddress(3, 100+index))
+	}
+	appendEntries(path, 100, moves)
+	expectContents(t, path, device.LoggedRecords{Addresses: []fabric.Address{makeAddress(2, 99), moves[len(moves)-1]}, Removals: []*vrf.Record{removal}})
+	if info, err := os.Stat(path); err != nil || info.Size() > 2*minGrowth {
+		t.Errorf("the file is %+v with the error %v, expected at most %d bytes", info, err, 2*minGrowth)
+	}
+}
+
+func TestFailedWriteIsRepeated(t *testing.T) {
+	directory, address := filepath.Join(t.TempDir(), "missing"), makeAddress(1, 1)
+	log := &Log{path: filepath.Join(directory, "records"), logger: slog.New(slog.DiscardHandler), rewriteSize: minGrowth}
+	if log.AppendAddress(&address, 0); log.writePending() || os.Mkdir(directory, 0o700) != nil || !log.writePending() {
+		t.Error("expected a failure without the directory, and then a success")
+	}
+	expectContents(t, log.path, device.LoggedRecords{Addresses: []fabric.Address{address}})
+}
+
+func FuzzDecodeEntries(f *testing.F) {
+	f.Add(encodeEntries(device.LoggedRecords{Addresses: []fabric.Address{makeAddress(1, 1)}, Removals: []*vrf.Record{{Key: vrf.GetNetworkKey(7), Sequence: 1}}}, 0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		contents, _ := decodeEntries(data)
+		if _, damagedCount := decodeEntries(encodeEntries(contents, 0)); damagedCount > 0 {
+			t.Errorf("%d entries are damaged after a rewrite", damagedCount)
+		}
+	})
+}

@@ -1,0 +1,61 @@
+# A switch logs what it must not step back from
+
+## Problem
+
+A switch stored only its drains. Four scripts on real processes had that cause, with the switch's disk intact in each:
+
+| script | what the restarted switch had known |
+|---|---|
+| [`restarted_site_takes_older_location`](bugs/restarted-site-takes-older-location.md) | moves that its reflector had not committed |
+| [`paused_rack_revives_removed_subnet`](bugs/paused-rack-revives-removed-subnet.md), [`late_restore_revives_removed_subnet`](bugs/late-restore-revives-removed-subnet.md) | a removal that it had confirmed |
+| [`restart_of_all_nodes_revives_expired_rack`](bugs/restart-of-all-nodes-revives-expired-rack.md) | that a rack had expired |
+
+## Design
+
+One file of 48-byte entries, which a goroutine appends to (`internal/sys/recordlog`). Nothing waits for it, and a damaged entry costs only itself.
+
+| entry | written | after a start |
+|---|---|---|
+| an address that has moved or is withdrawn | at each change and join, without a sync. A rewrite drops those below the watermark | a *floor*: it replaces an older record of that address in an answer, while the reflector's mesh is incomplete. The reflector gets it as a copy |
+| the removal of a network or subnet | with a sync | it is in the table, as in a switch that has kept running |
+| the mark of an expired rack | with a sync | it is uploaded as a running switch's is. A reflector takes it only for a link without a record |
+
+A floor adds no address, so it revives none. It needs both a higher version and a claim that is not earlier, so a later VM with that MAC wins without any clock or watermark.
+
+## What failed
+
+**Floors that are never offered.** My first version replaced every older record, and told nobody. 400 dense seeds from 930100000 had 11 wrong answers instead of 1, and `restore_undoes_later_changes` failed.
+When every other copy is lost, a reflector with a complete mesh takes no copy. The switch then kept a location that no other node had, and hid the record from the rack's switch, which would have timed it out.
+With the present rule those seeds have the same 1 wrong answer as before, and 8 missed deadlines instead of 9. Another 400 from 930200000 have equal verdicts.
+
+**A write per batch through the scheduler.** 120 switches on 4 cores, 400 moves/s, about 300 entries a second per switch, files on a tmpfs. The host's speed varied, so the reflectors of each run are the yardstick:
+
+| | switches, cores | reflectors, cores | ratio |
+|---|---|---|---|
+| no log | 1.23, 1.07, 1.01, 1.13 | 0.72, 0.65, 0.61, 0.71 | 1.58 to 1.71 |
+| `os.File.Write` | 1.32, 1.37, 1.40 | 0.59, 0.58, 0.62 | 2.24 to 2.37 |
+| a raw system call on a tmpfs | COSTROW
+
+Each ordinary system call wakes the runtime's monitor thread. A write to a tmpfs cannot stall, so it bypasses the scheduler. **On a disk the cost remains:** about 3 ms of CPU a second per switch, or a third more, which matters only with hundreds on one machine.
+
+| other option | why not |
+|---|---|
+| a mapped file | no system call, but a page fault on a stalled disk would stop the loop and BFD |
+| a write every second | a switch and its reflector that crash together lose the same changes |
+| only the changes that a reflector has not sent yet | its own reflector has sent a change up to 500 ms before it commits it |
+| a sync per batch | 0.2 ms, p99 3.3 ms, and 0.1 ms of CPU on this VM's disk. That is 36,000 syncs a second for 1,500 switches, and closes nothing unless each move waits for it |
+| one stored time, and no service until a reflector has reached it | a site that restarts in a partition would forward nothing until the heal |
+| a removal that awaits every rack | blocks on any dead one |
+| a rack that distrusts its definitions after a pause | a rack that is cut off cannot tell that from the loss of every router |
+
+The file takes 48 bytes per entry, for up to twice the changes since the watermark: 19 MB at 300 a second with the default retention, and 0.9 MB after the first minute.
+
+## What remains
+
+- A power loss takes the moves of the last 30 s or so, and a crash those of one step.
+- If the newer location is lost on every reflector and the mesh is complete, the switch takes the older one until the rack announces the VM. That is most of the simulator's cases:
+  the checker's exemption for them fell only from 21,141 to 19,633 in 400 dense seeds, so it is not narrowed.
+- A fill logs only the addresses that it has looked up.
+- A switch that was stopped while an expired rack returned has an outdated mark. If every reflector then restarts while that rack's switches are absent, the rack shows as expired until one returns.
+- If the switches of a rack lose their disks together with every reflector, a rack that has missed a removal returns the subnet. **No design can tell** that from a subnet that was never removed.
+- [`restore_revives_vm_of_dead_switch`](bugs/restore-revives-vm-of-dead-switch.md) still fails.
