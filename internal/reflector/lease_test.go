@@ -1,7 +1,7 @@
 package reflector
 
 import (
-	"slices"
+	"reflect"
 	"testing"
 	"time"
 
@@ -26,7 +26,7 @@ func TestDelayedRouteIsAcceptedOnlyInItsLeaseEpoch(t *testing.T) {
 			f.first.IsStreamDelayed = false
 			f.RunFor(time.Second)
 			_, isKnown := f.reflector.GetAddress(record.Key)
-			if expected := []wire.BarrierAck{{ID: 1, IsRefused: hasEpochEnded}}; isKnown == hasEpochEnded || !slices.Equal(acknowledgements, expected) {
+			if expected := []wire.BarrierAck{{ID: 1, IsRefused: hasEpochEnded}}; isKnown == hasEpochEnded || !reflect.DeepEqual(acknowledgements, expected) {
 				t.Errorf("the route is known: %t; the acknowledgements are %+v, expected %+v", isKnown, acknowledgements, expected)
 			}
 		})

@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -79,8 +80,9 @@ func TestQuarantinedRouteIsNotAcknowledged(t *testing.T) {
 		}
 	}
 	f.send(f.first, newUpdate(newAddress(poisonVNI, 0, 1, 1)), &wire.Barrier{ID: 1}, newUpdate(newAddress(1, 0, 1, 1)), &wire.Barrier{ID: 2})
-	if f.RunFor(time.Second); !slices.Equal(answers, []wire.BarrierAck{{ID: 2}}) {
-		t.Errorf("the answers are %v, expected only that to Barrier 2", answers)
+	f.send(f.first, newUpdate(newAddress(poisonVNI, 1, 1, 1), newAddress(1, 1, 1, 1)), &wire.Barrier{ID: 3})
+	if f.RunFor(time.Second); !reflect.DeepEqual(answers, []wire.BarrierAck{{ID: 2}, {ID: 3, ExcludedVNIs: []fabric.VNI{poisonVNI}}}) {
+		t.Errorf("the answers are %v, expected that to Barrier 2, and that to 3 without the quarantined tenant segment", answers)
 	}
 }
 

@@ -113,7 +113,9 @@ func appendControl(buffer []byte, message Message) []byte {
 	case *Barrier:
 		output = output.begin(subtypeBarrier).putInteger(message.ID, 8)
 	case *BarrierAck:
-		output = output.begin(subtypeBarrierAck).putInteger(message.ID, 8).putBool(message.IsRefused)
+		// A truncated list would acknowledge the other tenant segments.
+		output = output.begin(subtypeBarrierAck).putInteger(message.ID, 8).putBool(message.IsRefused || len(message.ExcludedVNIs) > MaxListLength)
+		output, _ = putList(output, message.ExcludedVNIs, MaxListLength)
 	case *ClockRequest:
 		output = output.begin(subtypeClockRequest).putInteger(uint64(message.SentAt), 8)
 	case *ClockReply:
@@ -268,6 +270,7 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 		return &storage.barrier
 	case subtypeBarrierAck:
 		storage.barrierAck = BarrierAck{ID: input.readInteger(8), IsRefused: input.readBool()}
+		storage.barrierAck.ExcludedVNIs = readList(input, nil, func(vni fabric.VNI) bool { return vni != 0 && vni <= fabric.MaxVNI })
 		return &storage.barrierAck
 	case subtypeClockRequest:
 		storage.clockRequest.SentAt = fabric.Instant(input.readInteger(8))

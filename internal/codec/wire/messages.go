@@ -149,6 +149,8 @@ type BarrierAck struct {
 	ID uint64
 	// IsRefused means that some change before the Barrier was not accepted, and must be sent again.
 	IsRefused bool
+	// ExcludedVNIs holds the tenant segments whose changes a quarantine keeps from being durable.
+	ExcludedVNIs []fabric.VNI
 }
 
 // Lease applies to the routes that follow it: the Addresses and Bindings of a switch that are not bulk.

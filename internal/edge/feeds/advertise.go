@@ -192,7 +192,7 @@ func (advertiser *advertiser) abandonRoutes(now fabric.Instant, routes []*Route)
 	}
 }
 
-// receiveAcknowledgement ends a batch. The reflector has sent the winning records first, so the table
+// receiveAcknowledgement ends a batch, apart from its quarantined routes. The reflector has sent the winning records first, so the table
 // tells which routes lost.
 func (advertiser *advertiser) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.BarrierAck) {
 	index := slices.IndexFunc(advertiser.batches, func(b batch) bool { return b.id == ack.ID })
@@ -203,18 +203,32 @@ func (advertiser *advertiser) receiveAcknowledgement(now fabric.Instant, f *feed
 		advertiser.batches[index].refusedBy, advertiser.retryAt = advertiser.batches[index].refusedBy|f.bit, cmp.Or(advertiser.retryAt, now.Add(advertiser.set.Config.BFDInterval/2))
 		return
 	}
-	if index == 0 {
-		advertiser.progressAt, advertiser.resendDelay = now, 0
-	}
 	routes, wasResent := advertiser.batches[index].routes, advertiser.batches[index].isResent
-	if advertiser.batches, advertiser.acknowledgedID = slices.Delete(advertiser.batches, index, index+1), max(advertiser.acknowledgedID, ack.ID); wasResent {
-		advertiser.continueResending(f, 2*len(routes))
+	sentCount := len(routes)
+	if routes, advertiser.batches[index].routes = splitRoutes(routes, ack.ExcludedVNIs); len(advertiser.batches[index].routes) == 0 {
+		if advertiser.batches = slices.Delete(advertiser.batches, index, index+1); index == 0 {
+			advertiser.progressAt, advertiser.resendDelay = now, 0
+		}
+	}
+	if advertiser.acknowledgedID = max(advertiser.acknowledgedID, ack.ID); wasResent {
+		advertiser.continueResending(f, 2*sentCount)
 	}
 	for _, route := range routes {
 		if !route.isCanceled {
 			advertiser.set.origin.HandleAcknowledgement(now, &route.Record)
 		}
 	}
+}
+
+// splitRoutes overwrites routes. excluded has those in one of vnis.
+func splitRoutes(routes []*Route, vnis []fabric.VNI) (others, excluded []*Route) {
+	return slices.DeleteFunc(routes, func(route *Route) bool {
+		isExcluded := slices.Contains(vnis, route.Record.VNI)
+		if isExcluded {
+			excluded = append(excluded, route)
+		}
+		return isExcluded
+	}), excluded
 }
 
 // AdvertiseRoute queues route, whose record must not change afterwards. Its VM has been in the rack for locationEpochLength.

@@ -97,3 +97,14 @@ func TestResendDelayDoublesUpToItsLimit(t *testing.T) {
 		delay = min(2*delay, maxResendDelay)
 	}
 }
+
+func TestQuarantinedRouteStaysInItsBatch(t *testing.T) {
+	s, origin, now := newTestSet()
+	advertiseMAC(s, now, 1).Record.VNI = 7
+	advertiseMAC(s, now, 2)
+	s.FlushAdvertisements(now)
+	s.advertiser.receiveAcknowledgement(now, &feed{bit: 1}, &wire.BarrierAck{ID: 1, ExcludedVNIs: []fabric.VNI{7}})
+	if awaited := s.ListAwaited(); !slices.Equal(origin.acknowledged, []fabric.MAC{2}) || len(awaited) != 1 || awaited[0].MAC != 1 {
+		t.Errorf("the acknowledged MACs are %v and ListAwaited returned %v, expected MACs 2 and 1", origin.acknowledged, awaited)
+	}
+}

@@ -100,6 +100,8 @@ type waiter[S Session] struct {
 	claims   []fabric.Key
 	// sequences has the number of each claim.
 	sequences []fabric.Sequence
+	// quarantined holds the tenant segments of peer that this reflector ignores.
+	quarantined []fabric.VNI
 }
 
 type group[S Session] struct {
@@ -116,6 +118,19 @@ type group[S Session] struct {
 	// overdue holds the latest unanswered requests before the one of replicaID. While every replica falls further behind, only they are answered.
 	overdue      []request[S]
 	isReplicated bool
+	// excluded holds the tenant segments of the claims that each of the partialCount replicas that have answered ignores.
+	excluded     []fabric.VNI
+	partialCount int
+}
+
+// recordAnswer follows an acknowledgement of a replica, which has stored the claims outside excluded.
+func (g *group[S]) recordAnswer(excluded []fabric.VNI) {
+	g.excluded = slices.DeleteFunc(slices.Clone(excluded), func(vni fabric.VNI) bool {
+		return g.partialCount > 0 && !slices.Contains(g.excluded, vni) || !slices.ContainsFunc(g.waiters, func(w waiter[S]) bool {
+			return slices.ContainsFunc(w.claims, func(key fabric.Key) bool { return key.VNI == vni })
+		})
+	})
+	g.isReplicated, g.replicaID, g.partialCount = len(g.excluded) == 0, 0, g.partialCount+1
 }
 
 type request[S Session] struct {
@@ -139,10 +154,10 @@ func (b *Barriers[S]) ReceiveBarrier(p S, id uint64) {
 	w := waiter[S]{peer: p, id: id, position: b.config.Disk.AddBarrier(), claims: state.claims, sequences: state.sequences}
 	isRefused := p.GetReplica().TakeDropped() || state.hasRefusedRoutes
 	state.claims, state.sequences, state.hasRefusedRoutes = nil, nil, false
-	switch isQuarantined := p.GetReplica().TakeQuarantined(); {
-	case isQuarantined && !isReflector:
+	switch w.quarantined = p.GetReplica().TakeQuarantined(); {
+	case len(w.quarantined) > 0 && !isReflector && (isRefused || len(w.claims) == 0):
 		// A switch repeats a refused batch at once. Without an answer it backs off, and tries its other reflectors.
-	case isRefused || isQuarantined:
+	case isRefused:
 		p.Send(&wire.BarrierAck{ID: id, IsRefused: true})
 	case !isReflector && len(b.open) < maxWaiters && len(w.claims) < maxClaims:
 		b.open = append(b.open, w)
@@ -155,12 +170,11 @@ func (b *Barriers[S]) ReceiveBarrier(p S, id uint64) {
 func (b *Barriers[S]) ReceiveAcknowledgement(now fabric.Instant, p S, ack *wire.BarrierAck) {
 	p.GetBarrierState().confirmedAt = now
 	for index := range b.groups {
-		if g := &b.groups[index]; g.replica == p && g.replicaID == ack.ID {
-			if g.isReplicated = !ack.IsRefused; ack.IsRefused {
-				g.replicaID, g.refusalCount = 0, g.refusalCount+1
-			}
-		} else if !ack.IsRefused && slices.Contains(g.overdue, request[S]{p, ack.ID}) {
-			g.isReplicated, g.replicaID = true, 0
+		g := &b.groups[index]
+		if isLatest := g.replica == p && g.replicaID == ack.ID; isLatest && ack.IsRefused {
+			g.replicaID, g.refusalCount = 0, g.refusalCount+1
+		} else if !ack.IsRefused && (isLatest || slices.Contains(g.overdue, request[S]{p, ack.ID})) {
+			g.recordAnswer(ack.ExcludedVNIs)
 		}
 	}
 }
@@ -170,7 +184,7 @@ func (b *Barriers[S]) ReceiveAcknowledgement(now fabric.Instant, p S, ack *wire.
 // mesh holds the open sessions with reflectors. isServing means that this one has recovered.
 func (b *Barriers[S]) Answer(now fabric.Instant, mesh []S, isServing bool, recoveryTimeout time.Duration) fabric.Instant {
 	for ; len(b.fromMesh) > 0 && b.config.Disk.IsStored(b.fromMesh[0].position); b.fromMesh = b.fromMesh[1:] {
-		b.fromMesh[0].peer.Send(&wire.BarrierAck{ID: b.fromMesh[0].id})
+		b.fromMesh[0].peer.Send(&wire.BarrierAck{ID: b.fromMesh[0].id, ExcludedVNIs: b.fromMesh[0].quarantined})
 	}
 	if len(b.open) > 0 && (len(b.groups) == 0 || now >= b.nextGroupAt) {
 		b.closeGroups()
@@ -186,9 +200,9 @@ func (b *Barriers[S]) Answer(now fabric.Instant, mesh []S, isServing bool, recov
 		g := &b.groups[index]
 		switch {
 		case g.refusalCount > len(mesh)+maxRepeatedRefusals:
-			// A quarantine refuses at once and for ever. The switches send the routes again, with a backoff.
+			// A refusal may last. The switches send the routes again, with a backoff.
 			g.waiters = nil
-		case !g.isReplicated && hasReplica:
+		case !g.isReplicated && hasReplica && g.partialCount < len(mesh):
 			if replicatingCount < ClaimWindow {
 				replicatingCount += g.claimCount
 				b.replicate(now, g, mesh)
@@ -198,7 +212,7 @@ func (b *Barriers[S]) Answer(now fabric.Instant, mesh []S, isServing bool, recov
 			deadline = now
 		default:
 			for _, w := range g.waiters {
-				b.acknowledge(now, w)
+				b.acknowledge(now, w, slices.Concat(w.quarantined, g.excluded))
 			}
 			g.waiters, acknowledgedCount = nil, acknowledgedCount+g.claimCount
 		}
@@ -223,7 +237,7 @@ func (b *Barriers[S]) closeGroups() {
 }
 
 // acknowledge first sends the records that won.
-func (b *Barriers[S]) acknowledge(now fabric.Instant, w waiter[S]) {
+func (b *Barriers[S]) acknowledge(now fabric.Instant, w waiter[S], excluded []fabric.VNI) {
 	if w.peer.GetSessionStatus().IsClosed {
 		return
 	}
@@ -231,11 +245,11 @@ func (b *Barriers[S]) acknowledge(now fabric.Instant, w waiter[S]) {
 	for _, record := range w.peer.GetReplica().SendRecords(w.claims) {
 		// The records are in the order of the claims. One that came after the Barrier may not be stored yet.
 		index += slices.Index(w.claims[index:], record.Key) + 1
-		if !record.IsWithdrawn() && record.Sequence == w.sequences[index-1] && w.peer.GetReplica().Racks.Contains(record.Rack) {
+		if !record.IsWithdrawn() && record.Sequence == w.sequences[index-1] && w.peer.GetReplica().Racks.Contains(record.Rack) && !slices.Contains(excluded, record.VNI) {
 			b.config.Observer.ObserveAcknowledgement(now, record.Key, record.Rack)
 		}
 	}
-	w.peer.Send(&wire.BarrierAck{ID: w.id})
+	w.peer.Send(&wire.BarrierAck{ID: w.id, ExcludedVNIs: excluded})
 }
 
 // sortByDistance moves the reflectors to the front that are about as near as the nearest, and otherwise keeps the order.

@@ -1,7 +1,7 @@
 package durability
 
 import (
-	"slices"
+	"reflect"
 	"testing"
 	"time"
 
@@ -72,7 +72,7 @@ func newBarrierFixture(t *testing.T) *barrierFixture {
 func (f *barrierFixture) expectAcks(step string, expected ...wire.BarrierAck) {
 	f.t.Helper()
 	f.Answer(f.now, []*fakeSession{f.local, f.remote}, true, testRecoveryTimeout)
-	if !slices.Equal(f.client.acks, expected) {
+	if !reflect.DeepEqual(f.client.acks, expected) {
 		f.t.Fatalf("%s: the switch got %+v, expected %+v", step, f.client.acks, expected)
 	}
 }
@@ -152,5 +152,24 @@ func TestNearestOtherSiteIsTheReplica(t *testing.T) {
 		f.ReceiveBarrier(f.client, 5)
 		f.expectAcks("without a disk")
 		f.confirmBarrier(f.local)
+	}
+}
+
+func TestAcknowledgementExcludesWhatEveryReplicaIgnores(t *testing.T) {
+	for _, test := range []struct{ remote, local, expected []fabric.VNI }{
+		{[]fabric.VNI{1, 2, 9}, []fabric.VNI{2, 3, 9}, []fabric.VNI{2}},
+		{[]fabric.VNI{1}, nil, nil},
+	} {
+		f := newBarrierFixture(t)
+		f.disk.isStored = true
+		for vni := range fabric.VNI(3) {
+			f.client.state.AddClaim(&fabric.Address{Key: fabric.Key{VNI: vni + 1, MAC: 2}})
+		}
+		f.ReceiveBarrier(f.client, 5)
+		f.expectAcks("with the own disk only")
+		f.ReceiveAcknowledgement(f.now, f.remote, &wire.BarrierAck{ID: f.remote.barrierIDs[0], ExcludedVNIs: test.remote})
+		f.expectAcks("with one partial answer")
+		f.ReceiveAcknowledgement(f.now, f.local, &wire.BarrierAck{ID: f.local.barrierIDs[0], ExcludedVNIs: test.local})
+		f.expectAcks("with both answers", wire.BarrierAck{ID: 5, ExcludedVNIs: test.expected})
 	}
 }

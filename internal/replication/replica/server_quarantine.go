@@ -87,8 +87,13 @@ func (p *Peer) beginInput(key fabric.Key, isAcknowledgeable bool) bool {
 	return false
 }
 
-// TakeQuarantined reports whether a change since the last call was of a quarantined tenant segment.
-func (p *Peer) TakeQuarantined() (hasQuarantined bool) {
-	hasQuarantined, p.hasQuarantined = p.hasQuarantined, false
-	return hasQuarantined
+// TakeQuarantined returns the peer's quarantined tenant segments, if a change since the last call was of one.
+func (p *Peer) TakeQuarantined() (vnis []fabric.VNI) {
+	for _, segment := range p.server.quarantine.segments {
+		if p.hasQuarantined && segment.Peer == p.id {
+			vnis = append(vnis, segment.VNI)
+		}
+	}
+	p.hasQuarantined = false
+	return vnis
 }
