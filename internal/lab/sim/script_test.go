@@ -139,10 +139,11 @@ func (s *script) addCondition(condition faults.Fault, targets ...topology.Node) 
 	}
 }
 
-// killNodes is a power loss that drops every commit in progress.
+// killNodes is a power loss that drops every commit in progress, and a switch's record log.
 func (s *script) killNodes(targets ...topology.Node) {
 	for _, target := range targets {
 		s.killNode(target.ID)
+		s.members[target.ID].recordLog = recordLog{}
 	}
 }
 
