@@ -32,9 +32,9 @@ With the present rule those seeds have the same 1 wrong answer as before, and 8 
 
 | | switches, cores | reflectors, cores | ratio |
 |---|---|---|---|
-| no log | 1.23, 1.07, 1.01, 1.13 | 0.72, 0.65, 0.61, 0.71 | 1.58 to 1.71 |
+| no log | 1.23, 1.07, 1.01, 1.13, 0.91 | 0.72, 0.65, 0.61, 0.71, 0.59 | 1.54 to 1.71 |
 | `os.File.Write` | 1.32, 1.37, 1.40 | 0.59, 0.58, 0.62 | 2.24 to 2.37 |
-| a raw system call on a tmpfs | COSTROW
+| a raw system call on a tmpfs | 1.03, 0.86 | 0.64, 0.60 | 1.61, 1.44, and 2% of all samples in a profile |
 
 Each ordinary system call wakes the runtime's monitor thread. A write to a tmpfs cannot stall, so it bypasses the scheduler. **On a disk the cost remains:** about 3 ms of CPU a second per switch, or a third more, which matters only with hundreds on one machine.
 
@@ -49,6 +49,8 @@ Each ordinary system call wakes the runtime's monitor thread. A write to a tmpfs
 | a rack that distrusts its definitions after a pause | a rack that is cut off cannot tell that from the loss of every router |
 
 The file takes 48 bytes per entry, for up to twice the changes since the watermark: 19 MB at 300 a second with the default retention, and 0.9 MB after the first minute.
+
+The explorer has a switch of its own, so it does not run the floors. Before they landed, 1,400 further seeds (aging, routing, on demand, recovery) and 300 dense ones with routing had no wrong answer, with every log kept, and each of their 7 missed deadlines also without the log.
 
 ## What remains
 
