@@ -7,7 +7,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A cut-off rack revives a removed subnet | | [found by reading](lost-networks.md#what-it-does-not-cover); no script was written |
+| A rack revives a removed subnet after the loss of every disk | | [no node can tell](switch-record-log.md#what-remains) |
 | A frame outlives its tenant within the error of its date | | [a design limit](dated-unicasts.md#what-remains) |
 
 ## An address can be missing or outdated
@@ -18,9 +18,9 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address`, `recovery/answer_precedes_rack_without_link` | |
 | A deleted address returns without evidence | `deleted-address-returns-without-evidence` | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
-| A restarted switch takes an older location | `core/restarted_site_takes_older_location` | |
+| A restarted switch takes an older location | | [a power loss, or the loss of every other copy](switch-record-log.md#what-remains); the checker counts the latter as an exemption |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
-| The addresses of an expired rack return | `core/restart_of_all_nodes_revives_expired_rack` | |
+| A rack that has returned shows as expired | | [found by reading](switch-record-log.md#what-remains) |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | A silent move of a declared IP | `forwarding/silent_move_of_declared_ip_gets_former_owner` | [the fix ends the answers from the table](silent-ip-moves.md#declared-ips) |
@@ -109,5 +109,5 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 ## Found in 0.4, and not attempted yet
 
-Each has a file of the same name in `bugs/`: `core/restarted_site_takes_older_location`, `core/restarted_switch_forwards_nothing_without_reflector`, `core/restart_of_all_nodes_revives_expired_rack`, `core/restore_revives_vm_of_dead_switch`,
+Each has a file of the same name in `bugs/`: `core/restarted_switch_forwards_nothing_without_reflector`, `core/restore_revives_vm_of_dead_switch`,
 `core/undated_timeout_revives_address`, `core/one_way_link_after_outage_is_used` and `core/quarantine_blocks_other_tenant`.
