@@ -83,9 +83,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	status.Counters.Lookups = replicated.Lookups
 	status.Counters.QueueOverflows, status.Counters.Resyncs, status.Counters.BulkRecordsSent = replicated.Overflows, replicated.Reconciliations, replicated.BulkRecordsSent
 	status.Counters.BulkRecordsReceived = replicated.BulkRecordsReceived
-	for _, vni := range r.server.ListVNIs() {
-		status.TombstoneCount += r.server.GetTable(vni).CountTombstones()
-	}
+	status.TombstoneCount = r.server.CountTombstones()
 	if r.gateway != nil {
 		status.Gateway = new(r.gateway.GetStatus())
 	}

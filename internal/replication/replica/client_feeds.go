@@ -208,7 +208,7 @@ func (f *Feed) resolveOffer(s *Table, isEqual bool) {
 	f.recordReconciliation(f.client.host.FindImport(s.VNI()), isEqual)
 }
 
-func (f *Feed) hasHeld(*Table, uint64) bool { return false }
+func (f *Feed) hasHeld(*Table, wire.SegmentDigest) bool { return false }
 
 // recordReconciliation follows the proof that imported has everything that the reflector has.
 func (f *Feed) recordReconciliation(imported *Import, isEqual bool) {

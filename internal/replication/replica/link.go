@@ -95,8 +95,8 @@ type linkOwner interface {
 	findSegment(vni fabric.VNI) *Table
 	// resolveOffer follows an offer that needed no request. isEqual is false if the peer's table was empty.
 	resolveOffer(s *Table, isEqual bool)
-	// hasHeld reports whether s is known to have had this root digest before.
-	hasHeld(s *Table, digest uint64) bool
+	// hasHeld reports whether s is known to have had the root digest of offer before.
+	hasHeld(s *Table, offer wire.SegmentDigest) bool
 	// qualifyRequest sends what must precede a request of kind for vni.
 	qualifyRequest(vni fabric.VNI, kind requestKind) requestScope
 }

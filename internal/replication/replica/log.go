@@ -151,10 +151,10 @@ func (l *changeLog) add(s *serverSegment, added change) {
 	}
 }
 
-// listChanges yields the latest changes of the addresses of s, newest first.
-func (l *changeLog) listChanges(s *serverSegment) iter.Seq[table.Change] {
+// listChanges yields the latest changes of the addresses of s, newest first, down to the index first.
+func (l *changeLog) listChanges(s *serverSegment, first uint64) iter.Seq[table.Change] {
 	return func(yield func(table.Change) bool) {
-		for count, index := s.changeCount, 0; count > l.first && index < maxRewindCount; index++ {
+		for count, index := s.changeCount, 0; count > max(first, l.first) && index < maxRewindCount; index++ {
 			entry := l.get(count - 1)
 			if count = entry.previousCount; !yield(table.Change{MAC: entry.address.MAC, DigestDelta: entry.digestDelta}) {
 				return

@@ -99,7 +99,7 @@ func (l *link) deletePull(vni fabric.VNI) {
 
 // covers reports whether s has everything that offer describes.
 func (l *link) covers(s *Table, offer wire.SegmentDigest) bool {
-	return offer.Digest == s.GetRootDigest() || offer.RecordCount == 0 || slices.Contains(s.merged, offer.Digest) || l.owner.hasHeld(s, offer.Digest)
+	return offer.Digest == s.GetRootDigest() || offer.RecordCount == 0 || slices.Contains(s.merged, offer.Digest) || l.owner.hasHeld(s, offer)
 }
 
 // addOffer starts a pull unless s has everything that offer describes.

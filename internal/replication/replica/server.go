@@ -116,6 +116,8 @@ type serverSegment struct {
 	ordinal uint32
 	// changeCount and unloggedCount are the server's counts after the latest such change here.
 	changeCount, unloggedCount uint64
+	// omittedAt is the log's count at the latest change that it has omitted.
+	omittedAt uint64
 	// unnumberedCount is unloggedCount after the latest change that no receipt can cover.
 	unnumberedCount uint64
 	// creations is the tenant segment's share of the logged creations.
@@ -193,6 +195,14 @@ func (s *Server) ListVNIs() []fabric.VNI {
 		s.sortedVNIs = s.segments.ListKeys()
 	}
 	return s.sortedVNIs
+}
+
+// CountTombstones returns the number of withdrawn addresses.
+func (s *Server) CountTombstones() (count int) {
+	for segment := range s.segments.Values() {
+		count += segment.CountTombstones()
+	}
+	return count
 }
 
 // PrefetchBatch overlaps the cache misses of the batch of keys that starts at index, if one does.

@@ -19,6 +19,7 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 		}
 		if added.origin != nil || isBulk {
 			s.recordMeshOmission(segment, &added)
+			segment.omittedAt = s.log.count
 			return false
 		}
 	}
@@ -28,6 +29,9 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 	}
 	if !added.isMeshOnly {
 		s.log.rate.Add(now, 1)
+	}
+	if !added.isMeshOnly && added.binding == nil {
+		added.mayAddRack, added.filterGroups = segment.MayBeAloneInRack(&added.address), s.filteredKeys.findGroups(&added.address)
 	}
 	added.appliedAt = s.host.ReadClock(now)
 	s.trimLog(added.appliedAt)
@@ -62,8 +66,7 @@ func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record
 		s.racks.postpone(now, record.Rack)
 	}
 	isNew := previous == fabric.NoRack && (isBulk || !record.IsWithdrawn())
-	added := change{address: *record, origin: origin, serial: number, digestDelta: segment.GetDigest() - digest, mayAddRack: segment.MayBeAloneInRack(record)}
-	added.filterGroups = s.filteredKeys.findGroups(record)
+	added := change{address: *record, origin: origin, serial: number, digestDelta: segment.GetDigest() - digest}
 	if s.recordChange(now, segment, added, record.Rack, isNew, isBulk) {
 		s.applied.Add(now, record)
 	}
