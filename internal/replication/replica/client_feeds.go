@@ -23,12 +23,11 @@ const (
 // Feed is one configured reflector of a switch.
 type Feed struct {
 	link
-	// hasBacklog is the result of HasBacklog. The first sortedCount of unsent are then in order.
-	sortedCount int
-	hasBacklog  bool
-	client      *Client
-	id          fabric.RouterID
-	bit         feedMask
+	// hasBacklog is the result of HasBacklog.
+	hasBacklog bool
+	client     *Client
+	id         fabric.RouterID
+	bit        feedMask
 	// addedAt is the switch's start, or the later configuration of this reflector. It was no party to earlier leaves.
 	addedAt fabric.Instant
 	rank    Rank
