@@ -26,3 +26,16 @@ A switch of 1.1 million addresses now has 0.84 MB of filters and 0.44 MB of inde
 
 Growth of 1 MB between two collections set GOGC to 50, on the assumption that a table was arriving. A routed switch with 39 MB live then had its next collection at 61 MB.
 The headroom is now the last growth, between the usual 2 MiB and 50%.
+It is at least half of the heap that has pointers, which matters only [with many tenant segments](longest-steps.md).
+
+## Results, and what stands in the way
+
+| median switch at full size, MB | RSS | the executable and libc | anonymous |
+|---|---|---|---|
+| bridged, with the index in every table | 68 | | |
+| bridged, now; this run had TLS, whose sessions take about 1 MB | 65 | 31.5 | 33 |
+| routed, now | 81 | 31 | 50 |
+
+The aims were 60 and 75. A routed switch holds 1.12 million addresses, and 42 MB live: 27 of entries, 4.3 of networks, 1.5 of filters and indexes, 1.4 of racks and switches, and 1.2 each of tenant segments and hosting counts.
+The runtime adds 2.8 of partly used spans and about 5 of its own. The kernel maps nearly the whole executable into each process, and the same build had only 25 MB of it after a `cp`, so the RSS also depends on the page cache.
+Dead code is already eliminated. An entry of 20 bytes would save 4.5 MB, but its fields need 191 bits. A minimum headroom of 5% was not kept: it would put a collection of all switches into the same seconds of a run, for under 1 MB.

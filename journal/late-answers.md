@@ -43,4 +43,17 @@ The echo is sent only after a round's timeout, so a healthy fabric has no furthe
 
 The remaining losses are those of the links, which BFD fails at the step of the delay.
 
+At full size on 32 cores, one run each:
+
+| scenario | violations | false detections | move p99, ms | cores | median switch: RSS, anonymous MB |
+|---|---|---|---|---|---|
+| `bilvane-routed.yaml`, and 200 busy loops for 5 s from the reflector's restart | 1,336 missed deadlines, no wrong answer | 143 | 1,502 | 15.0 | 81, 50 |
+| `bilvane-cross-network.yaml`: the same without those, and with 20 packets a second for other networks | 0 | 13 | 219 | 16.3 | 82, 50 |
+| `bilvane.yaml` with `tls: true`, seed 8512 | 0 | 0 | 192 | 17.1 | 65, 33 |
+
+The first had 93 runnable threads 1.2 s after the busy loops had ended, where 0.4 kept over 1,600. Its slowest recovery from a fault took 4.8 s, and no run created a binding.
+
+With every tenth of 500 switches slowed down 22 times, TLS had 55 false detections in 0.4, none with the prototype, and 11 and 12 now. Those 12 began with four slowed switches that missed their BFD, and none with a handshake.
+That they had a collection at that moment is a guess.
+
 **Cost.** On a host with a long run queue a silent move of an IP is found later: by 20 ms per round and runnable thread per core, and by up to 5 s per round past 8 threads.

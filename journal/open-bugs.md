@@ -50,9 +50,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | Restarts of a distant reflector | `recovery/start-lag-accumulates-and-delays-moves` | |
 | Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `burst-on-crowded-host-is-deferred` | |
 | Wide faults, a join after a site's heal, and high move rates | | needs the full-size fabric |
-| [The routed reference fabric fills the memory](final-figures.md#the-routed-fabric) | | needs the full-size fabric; no smaller one was tried |
-| False detections with `tls: true` | | needs the full-size fabric |
-| 106 final mismatches in one run of `scenarios/load/creation-burst.yaml` | | seen once on busy cores, and not traced |
+| [Steps of over 20 ms](longest-steps.md#what-remains) | | a speed, so `BenchmarkLongestStep` measures it |
 | The reference fabric's cost beside 0.3; many fills at once | | speed, which benchmarks measure |
 | A lookup behind heavy loss; single dense runs | | no scenario is listed |
 | A saturated host, and `import: all` | `withdrawal-waits-for-run-queue` | the rest needs the full-size fabric, or a whole machine: the simulator models no CPU time per record |

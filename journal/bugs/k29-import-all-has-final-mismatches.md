@@ -12,4 +12,4 @@ That failed BFD sessions, and the checkpoints of the other switches then lacked 
 | 12 | 137, 185 | 6, 0 |
 | 40 | 828, 814 | 19 |
 
-**Open:** the runs still have up to 1,000 false detections, and a link can be down at the final check. Other work of a switch is linear in its tenant segments too, and is not sliced.
+The runs still had up to 1,000 false detections, from other work that was linear in the tenant segments. [Most of that is now sliced](../longest-steps.md).
