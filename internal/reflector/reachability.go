@@ -27,6 +27,7 @@ func (t *topology) isOnProbation(now fabric.Instant, p *peer) bool {
 // updateLag follows the lag monitor of the session with p.
 func (t *topology) updateLag(now fabric.Instant, p *peer) {
 	isLagging := p.IsLagging() || p.neighbor != nil && t.isOnProbation(now, p)
+	t.lagCheckedAt = now
 	if isOverdue := p.neighbor == nil && p.IsOverdue(now); isOverdue != p.isOverdue {
 		p.isOverdue, t.isLocalStale = isOverdue, true
 	}
@@ -118,5 +119,11 @@ func (t *topology) CanFlush(reflector, edge fabric.RouterID) bool {
 		return false
 	}
 	n := t.reflector.findNeighbor(reflector)
-	return n != nil && n.hasWorkingSession() && n.session.status.IsServing && !n.session.isLagging
+	return n != nil && n.hasWorkingSession() && n.session.status.IsServing && t.hasRecentRecord(n.session)
+}
+
+// hasRecentRecord reports whether the Adjacency of the reflector p is too recent to list a switch that it has skipped.
+func (t *topology) hasRecentRecord(p *peer) bool {
+	now, settings := t.lagCheckedAt, &t.reflector.config
+	return !p.isLagging || !t.isOnProbation(now, p) && p.IsCurrentWithin(now, settings.BFDInterval, settings.RecoveryTimeout/2)
 }

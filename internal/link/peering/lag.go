@@ -98,6 +98,16 @@ func (m *lagMonitor) recordRoundTrip(sample time.Duration) {
 	}
 }
 
+// IsCurrentWithin reports whether the path is fast, and the stream has delivered all that preceded a BFD packet of the last maxAge.
+// A session that carries a table to a busy node lags throughout, but only by its window.
+func (p *Peering) IsCurrentWithin(now fabric.Instant, interval, maxAge time.Duration) bool {
+	return p.lag.isCurrentWithin(now, interval, maxAge)
+}
+
+func (m *lagMonitor) isCurrentWithin(now fabric.Instant, interval, maxAge time.Duration) bool {
+	return m.roundTrip <= maxRoundTripIntervals*interval && now.Sub(m.expiresAt)+m.detectionTime < maxAge
+}
+
 // isStalled reports whether bytes have been outstanding for stallIntervals and over a round trip without any progress, or
 // wait behind bytes that were sent on a much slower path.
 func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, gracePeriod bfd.GracePeriod) bool {

@@ -63,6 +63,25 @@ func TestLagMonitor(t *testing.T) {
 	}
 }
 
+func TestLaggingStreamIsCurrentWithinTwiceItsDelay(t *testing.T) {
+	t.Parallel()
+	const delayStepCount = 10
+	now, delay := fabric.Instant(time.Second), delayStepCount*testInterval
+	monitor := lagMonitor{expiresAt: now, detectionTime: bfd.DetectMultiplier * testInterval}
+	for step := range 10 * delayStepCount {
+		received := streamOffset(max(0, step-delayStepCount))
+		monitor.recordProgress(received)
+		monitor.recordPacket(now, trailer{written: streamOffset(step), number: datagramNumber(step)}, received, now.Add(monitor.detectionTime))
+		if step > 2*delayStepCount && (monitor.isCurrentWithin(now, testInterval, delay) || !monitor.isCurrentWithin(now, testInterval, 2*delay)) {
+			t.Fatalf("at step %d the stream is current within %v, or not within twice that", step, delay)
+		}
+		now = now.Add(testInterval)
+	}
+	if monitor.recordRoundTrip(time.Second); monitor.isCurrentWithin(now, testInterval, time.Hour) {
+		t.Error("a stream is current although its BFD packets are late too")
+	}
+}
+
 func TestShortestRoundTripDecidesLag(t *testing.T) {
 	t.Parallel()
 	monitor := lagMonitor{expiresAt: fabric.Instant(time.Hour)}

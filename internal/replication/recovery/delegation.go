@@ -12,7 +12,7 @@ import (
 
 // Delegates tells which switches another reflector can flush.
 type Delegates interface {
-	// CanFlush reports whether reflector serves, has a session with this one that does not lag, and hears edge.
+	// CanFlush reports whether reflector serves, and has heard edge too lately to have skipped it.
 	CanFlush(reflector, edge fabric.RouterID) bool
 }
 
