@@ -69,5 +69,6 @@ A returning switch also compared attachments twice, and each request sorted all 
 A restarted switch's links have the lowest rank until its fills end, and those had 200,000 records a second. So it forwarded after 2.1 s in the reference fabric, where 0.3 took 0.55 s.
 The reflector took several fills at once for a start, which was also true of a serving switch after two moves. The switch now marks the fills of its start as urgent, and those share 8 million records a second per reflector.
 
-Removing the limit altogether was the first prototype. A restarted site would then have the whole loop of its reflectors. With the shared rate, 40 or more starting switches get what they had before.
+Removing the limit altogether was the first prototype. A restarted site would then have the whole loop of its reflectors. The shared rate alone was not enough either: the first switches of a site ended their fills while their siblings still joined,
+and then kept all traffic until those had been filled too. One run forwarded after 12.4 s. So a fill is urgent only if one of the switch's racks has a working sibling.
 In the reference fabric a restarted switch has its table after 0.25 s, ends its fills after 0.38 s, and forwards after 0.55 s.

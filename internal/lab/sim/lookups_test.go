@@ -124,7 +124,7 @@ func TestMovesPrecedeTheFill(t *testing.T) {
 	s.waitUntil(restartDeadline, "the restarted switch is a next hop", isNextHop)
 }
 
-func TestStartingSwitchIsFilledAtOnce(t *testing.T) {
+func TestStartingSwitchIsFilledAtOnceUnlessItsSiblingsStartToo(t *testing.T) {
 	t.Parallel()
 	s, residents := startLargeSegment(t, config.ImportLocal)
 	for index := range 4000 {
@@ -137,6 +137,14 @@ func TestStartingSwitchIsFilledAtOnce(t *testing.T) {
 	s.killNodes(restarted)
 	s.startNodes(restarted)
 	s.waitUntil(moveDeadline, "the fill has ended", func() bool { return s.getSegmentState(restarted, largeVNI) == node.SegmentComplete })
+
+	site := []topology.Node{restarted, s.layout.Switches[3]}
+	s.killNodes(site...)
+	s.runFor(moveDeadline)
+	s.startNodes(site...)
+	if s.runFor(moveDeadline); s.getSegmentState(restarted, largeVNI) != node.SegmentFilling {
+		t.Errorf("the switch has the state %d, expected a paced fill", s.getSegmentState(restarted, largeVNI))
+	}
 }
 
 // A reflector keeps the filter of a closed session. The key that is resolved without it must enter that filter afterwards.

@@ -63,8 +63,8 @@ type lookups struct {
 	queue []*lookup
 	// isFillDue means that some import may have no staged copy.
 	isFillDue bool
-	// hasFilled means that the switch has had its first table and no fill, at some time.
-	hasFilled bool
+	// areFillsUrgent is the last value of SetFillsUrgent.
+	areFillsUrgent bool
 }
 
 func (set *lookups) enqueue(l *lookup) {

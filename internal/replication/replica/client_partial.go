@@ -76,6 +76,9 @@ func (c *Client) CountFills() int {
 	return len(c.lookups.imports)
 }
 
+// SetFillsUrgent sets wire.Selection.IsUrgent of the later fills.
+func (c *Client) SetFillsUrgent(areUrgent bool) { c.lookups.areFillsUrgent = areUrgent }
+
 func (c *Client) isFilling(imported *Import) bool {
 	return imported.IsPartial() && !c.config.Policy.IsOnDemand
 }
@@ -113,7 +116,7 @@ func (f *Feed) qualifyRequest(vni fabric.VNI, kind requestKind) requestScope {
 	c, imported := f.client, f.client.host.FindImport(vni)
 	switch {
 	case kind == joinRequest && imported.isComplete && !c.config.Policy.IsOnDemand && c.config.Policy.Threshold != 0:
-		f.transport.Send(&wire.Selection{Keys: wire.Keys{VNI: vni}, IsFill: true, IsUrgent: !c.lookups.hasFilled})
+		f.transport.Send(&wire.Selection{Keys: wire.Keys{VNI: vni}, IsFill: true, IsUrgent: c.lookups.areFillsUrgent})
 		return fillScope
 	case imported.IsPartial():
 		f.transport.Send(&wire.Selection{Keys: imported.listKeys()})
@@ -255,7 +258,6 @@ func (c *Client) commitPartialJoin(now fabric.Instant, imported *Import, st *sta
 
 // startFills waits for the switch's first table, so that no fill delays the other joins of its start.
 func (c *Client) startFills() {
-	c.lookups.hasFilled = c.lookups.hasFilled || c.hasBeenComplete && c.CountFills() == 0
 	if !c.lookups.isFillDue || !c.hasBeenComplete || c.config.Policy.IsOnDemand {
 		return
 	}
