@@ -5,8 +5,10 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/replication/table"
 )
@@ -37,4 +39,30 @@ func BenchmarkEmptyReflector(b *testing.B) {
 		b.ReportMetric(float64(f.firstTime.Milliseconds()), "empty-ms")
 		b.ReportMetric(float64(f.longestCall.Milliseconds()), "longest-ms")
 	}
+}
+
+// BenchmarkColdStart streams half of the target's addresses from another reflector, in random order.
+func BenchmarkColdStart(b *testing.B) {
+	const segmentCount, addressCount, batchSize = 50_000, 5_000_000, 300
+	random, scale := rand.New(rand.NewPCG(1, 2)), math.Pow(segmentCount+1, -0.13)-1
+	records := make([]fabric.Address, addressCount)
+	for index := range records {
+		vni := fabric.VNI(math.Pow(1+scale*random.Float64(), -1/0.13))
+		records[index] = fabric.Address{Key: fabric.Key{VNI: vni, MAC: fabric.MAC(2<<40 | random.Uint64N(1<<40))}, IP: fabric.IPv4(1 + index), Rack: fabric.RackID(1 + index/batchSize%6000), Sequence: 1}
+	}
+	for b.Loop() {
+		f := &meshFixture{TB: b, now: testStart}
+		peer := f.connect(f.addServer(tuning.GetDefaults()), f.addServer(tuning.GetDefaults())).peer
+		f.runUntilIdle()
+		for first := 0; first < addressCount; first += batchSize {
+			batch := records[first:min(addressCount, first+batchSize)]
+			f.now = f.now.Add(time.Millisecond)
+			for _, message := range []wire.Message{&wire.Numbering{First: uint64(first), Count: uint32(len(batch))}, &wire.Addresses{Records: batch}} {
+				if _, err := peer.HandleMessage(f.now, message); err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/addressCount, "ns/address")
 }
