@@ -2,34 +2,56 @@ package reflector
 
 import (
 	"slices"
+	"time"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
 // Every peer has the whole table of networks. So a reflector that lacks much of it loads it from one, and holds the comparisons
 // with the others until then. They would send the same records, and be sent each of them (journal/bugs/empty-reflector-with-many-prefixes.md).
 
+// A source that delivers less than one step's budget in loadTimeout is replaced.
+const loadTimeout = tuning.MaxRoundTrip + 50*time.Millisecond
+
+// networkLoad is the transfer of much of the table from one peer.
+type networkLoad struct {
+	// source is nil without a load.
+	source *peer
+	// weight is that of the records that have arrived since renewedAt.
+	weight    int
+	renewedAt fabric.Instant
+}
+
 // openComparison follows the start of a session.
-func (service *networkService) openComparison(p *peer) {
-	if service.source == nil {
+func (service *networkService) openComparison(p *peer, isSwitch bool) {
+	if service.load.source == nil {
 		p.networks.Open(&service.table, p)
 	} else {
-		p.networks.Hold(nil)
+		holdComparison(p, isSwitch)
+	}
+}
+
+// holdComparison tells a switch to await the answer, because one with an empty table would otherwise count as synchronized.
+func holdComparison(p *peer, isSwitch bool) {
+	if !p.networks.IsHeld() && p.networks.Hold(nil) && isSwitch {
+		p.Send(&wire.NetworkDigests{IsPostponed: true})
 	}
 }
 
 // receiveDigests makes p the source if its table is larger by more than one step's budget, and p has not been asked yet.
-func (service *networkService) receiveDigests(p *peer, message *wire.NetworkDigests) {
+func (service *networkService) receiveDigests(now fabric.Instant, p *peer, message *wire.NetworkDigests) {
 	r := service.reflector
-	if service.source != nil && p.networks.Hold(message) {
+	if message.IsPostponed || service.load.source != nil && p.networks.Hold(message) {
 		return
 	}
 	if !p.networks.HasSentDigests() && message.Weight > service.table.GetWeight()+r.parameters.BulkBudget {
-		service.source = p
+		service.load = networkLoad{source: p, renewedAt: now}
 		for _, other := range r.connections {
 			if other != p && other.IsStarted() {
-				other.networks.Hold(nil)
+				holdComparison(other, other.neighbor == nil)
 			}
 		}
 	}
@@ -42,30 +64,37 @@ func (service *networkService) applyLoaded(records []*vrf.Record) {
 	r := service.reflector
 	var applied wire.NetworkRecords
 	for _, record := range records {
-		if service.mergeRecord(record) {
+		if service.load.weight += record.GetWeight(); service.mergeRecord(record) {
 			applied.Records = append(applied.Records, record)
 		}
 	}
 	// A switch expects the echo of its own records.
 	service.sendChanges(slices.DeleteFunc(slices.Concat(r.clients, r.mesh), func(p *peer) bool {
-		return p.networks.IsHeld() || p == service.source && p.neighbor != nil
+		return p.networks.IsHeld() || p == service.load.source && p.neighbor != nil
 	}), &applied)
 }
 
-// advanceLoad starts the held comparisons once the source has answered, or is away. The first with a much larger table is the next source.
-func (service *networkService) advanceLoad() {
-	if source := service.source; source == nil || !source.isClosed && !source.isAbsent && source.networks.IsAnswerAwaited() {
+// advanceLoad starts the held comparisons once the source has answered, or is away or slow. The first with a much larger table is the next source.
+func (service *networkService) advanceLoad(now fabric.Instant) {
+	load := &service.load
+	if load.source == nil {
 		return
 	}
-	service.source = nil
+	if load.weight >= service.reflector.parameters.BulkBudget {
+		load.weight, load.renewedAt = 0, now
+	}
+	if source := load.source; !source.isClosed && !source.isAbsent && source.networks.IsAnswerAwaited() && now.Sub(load.renewedAt) < loadTimeout {
+		return
+	}
+	*load = networkLoad{}
 	held := slices.DeleteFunc(slices.Clone(service.reflector.connections), func(p *peer) bool { return p.isClosed || !p.networks.IsHeld() })
 	slices.SortStableFunc(held, func(left, right *peer) int { return right.getHeldWeight() - left.getHeldWeight() })
 	for _, p := range held {
-		if service.source != nil {
+		if load.source != nil {
 			break
 		}
 		if digests := p.networks.Release(); digests != nil {
-			service.receiveDigests(p, digests)
+			service.receiveDigests(now, p, digests)
 		} else {
 			p.networks.Open(&service.table, p)
 		}

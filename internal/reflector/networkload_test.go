@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
@@ -14,7 +15,7 @@ import (
 // networkProbe counts what one peer is sent of the table of networks.
 type networkProbe struct {
 	*peeringtest.Peer
-	digestCount, recordCount int
+	digestCount, postponementCount, recordCount int
 }
 
 func newNetworkProbe(p *peeringtest.Peer) *networkProbe {
@@ -22,7 +23,11 @@ func newNetworkProbe(p *peeringtest.Peer) *networkProbe {
 	p.OnMessage = func(message wire.Message) {
 		switch message := message.(type) {
 		case *wire.NetworkDigests:
-			probe.digestCount++
+			if message.IsPostponed {
+				probe.postponementCount++
+			} else {
+				probe.digestCount++
+			}
 		case *wire.NetworkRecords:
 			probe.recordCount += len(message.Records)
 		}
@@ -45,19 +50,27 @@ func makeDeclarations(count int) (table *vrf.Table) {
 func TestEmptyReflectorLoadsNetworksFromOnePeer(t *testing.T) {
 	table := makeDeclarations(400)
 	digests, records := &wire.NetworkDigests{Digests: table.GetDigests(), Weight: table.GetWeight()}, slices.Collect(table.All())
-	for name, isSourceLost := range map[string]bool{"the source answers": false, "the source is lost": true} {
-		t.Run(name, func(t *testing.T) {
+	for _, outcome := range []string{"answered", "lost", "slow"} {
+		t.Run(outcome, func(t *testing.T) {
 			f := newFixture(t)
 			source, first, second := newNetworkProbe(f.Connect(meshPeer, wire.RoleReflector)), newNetworkProbe(f.first), newNetworkProbe(f.second)
 			for _, probe := range []*networkProbe{source, first, second} {
-				f.send(probe.Peer, digests)
+				probe.Send(digests)
+				f.RunFor(10 * time.Millisecond)
 			}
 			f.send(source.Peer, &wire.NetworkRecords{Records: records[:10]})
 			if source.digestCount != 1 || first.digestCount+second.digestCount != 0 {
 				t.Fatalf("the peers were asked %d, %d and %d times, expected only the first once", source.digestCount, first.digestCount, second.digestCount)
 			}
-			if isSourceLost {
-				f.Disconnect(source.Peer)
+			if first.postponementCount != 1 || source.postponementCount != 0 {
+				t.Errorf("a held switch was told so %d times and the source %d, expected 1 and 0", first.postponementCount, source.postponementCount)
+			}
+			if outcome != "answered" {
+				if outcome == "lost" {
+					f.Disconnect(source.Peer)
+				} else {
+					f.RunFor(loadTimeout / 2)
+				}
 				if f.send(f.first); first.digestCount != 1 || second.digestCount != 0 {
 					t.Fatalf("the switches were asked %d and %d times, expected only the first once", first.digestCount, second.digestCount)
 				}

@@ -27,8 +27,7 @@ type networkService struct {
 	isAckNeeded bool
 	// hasPeerWork means that some peer may have unsent buckets, an unsent AckID or an unanswered one.
 	hasPeerWork bool
-	// source is the peer from which much of the table is loading, or nil.
-	source *peer
+	load        networkLoad
 	// budget is the weight of the records that the present Advance may still take from the table.
 	budget   int
 	vote     networkVote
@@ -74,7 +73,7 @@ func (r *Reflector) RestoreNetworks(records []*vrf.Record) {
 func (service *networkService) handleMessage(now fabric.Instant, p *peer, message wire.Message) (isHandled bool) {
 	switch message := message.(type) {
 	case *wire.NetworkDigests:
-		service.receiveDigests(p, message)
+		service.receiveDigests(now, p, message)
 	case *wire.NetworkAck:
 		p.networks.acknowledgedID = message.ID
 	case *wire.NetworkRecords:
@@ -101,7 +100,7 @@ func (service *networkService) receiveRecords(p *peer, message *wire.NetworkReco
 	r := service.reflector
 	acceptsAll := p.neighbor != nil || p.networks.IsAnswerAwaited() || !r.feed.isMeshComplete()
 	records := message.Records
-	if p == service.source && p.networks.IsAnswerAwaited() {
+	if p == service.load.source && p.networks.IsAnswerAwaited() {
 		service.applyLoaded(records)
 		records = nil
 	}
@@ -166,7 +165,7 @@ func (service *networkService) mergeRecord(record *vrf.Record) (isApplied bool) 
 func (service *networkService) advance(now fabric.Instant) fabric.Instant {
 	r := service.reflector
 	service.budget = r.parameters.BulkBudget
-	service.advanceLoad()
+	service.advanceLoad(now)
 	deadline := service.vote.advance(now)
 	service.removals.advance(now)
 	if service.flushOriginated(); service.isAckNeeded {

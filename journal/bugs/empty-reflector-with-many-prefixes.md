@@ -5,8 +5,11 @@
 **Cause.** Every peer answered the empty table's digests with all buckets at once, and the reflector streamed each record back to every peer. Budgets counted a record of 64 prefixes as one.
 
 **Fix.** NetworkDigests has the table's weight: its records plus their prefixes. A reflector that has not asked a peer yet, and lacks more than one step's budget, loads from that one.
-It holds the comparisons with the others, in both directions, and sends them none of the loaded records. They follow once the source has answered, or is suspended or lost, and the first with a much larger table is the next source.
+It holds the comparisons with the others, in both directions, and sends them none of the loaded records. They follow once the source has answered, or is suspended, lost or slow, and the first with a much larger table is the next source.
 A source has sent its digests, so it holds no comparison with this reflector, and no cycle waits. Budgets count weights.
+
+**A regression of the first version,** found by a tester (a model): a source on a slow path held every comparison for as long as it took, and a held switch with an empty table awaited nothing, so it was settled without any network.
+A source must now deliver 16,384 prefixes per 500 ms, and a held switch is told to await the answer.
 
 **Cost.** While it loads, the reflector gets no votes from the held reflectors, and answers no held switch. Smaller tables are compared as before. A reflector with an outdated disk still asks every peer at once.
 

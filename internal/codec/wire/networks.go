@@ -26,6 +26,8 @@ type NetworkDigests struct {
 	Digests []uint64
 	// Weight is the result of vrf.Table.GetWeight.
 	Weight int
+	// IsPostponed means that a reflector sends its digests, and answers those of the switch, only after it has loaded its table.
+	IsPostponed bool
 }
 
 // NetworkRecords carries records of the vrf.Table. A long list is encoded as several messages, of which only the last has
@@ -72,7 +74,7 @@ func appendNetworkMessage(buffer []byte, message Message) []byte {
 	output := writer{buffer: buffer}
 	switch message := message.(type) {
 	case *NetworkDigests:
-		output = output.begin(subtypeNetworkDigests).putInteger(uint64(message.Weight), 4).putBool(len(message.Digests) > 0)
+		output = output.begin(subtypeNetworkDigests).putInteger(uint64(message.Weight), 4).putBool(message.IsPostponed).putBool(len(message.Digests) > 0)
 		for _, digest := range message.Digests {
 			output = output.putInteger(digest, 8)
 		}
@@ -113,7 +115,7 @@ func appendNetworkMessage(buffer []byte, message Message) []byte {
 func readNetworkMessage(input *reader, kind subtype) Message {
 	switch kind {
 	case subtypeNetworkDigests:
-		message := &NetworkDigests{Weight: int(input.readInteger(4))}
+		message := &NetworkDigests{Weight: int(input.readInteger(4)), IsPostponed: input.readBool()}
 		if input.readBool() {
 			for range vrf.BucketCount {
 				message.Digests = append(message.Digests, input.readInteger(8))

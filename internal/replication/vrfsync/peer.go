@@ -88,7 +88,9 @@ func (peer *Peer) Release() (digests *wire.NetworkDigests) {
 
 // ReceiveDigests schedules the buckets that differ.
 func (peer *Peer) ReceiveDigests(table *vrf.Table, transport Transport, message *wire.NetworkDigests) {
-	peer.sendDigests(table, transport)
+	if peer.sendDigests(table, transport); message.IsPostponed {
+		return
+	}
 	peer.isAnswerDue, peer.hasReceivedDigests = true, true
 	for bucket, digest := range table.GetDigests() {
 		if len(message.Digests) == 0 && digest != 0 || len(message.Digests) > 0 && digest != message.Digests[bucket] {

@@ -104,3 +104,15 @@ func TestSkippedDefinitionsAreSentAheadOfOtherRecords(t *testing.T) {
 		t.Errorf("SendDefinitions sent %+v, expected only the network", sent)
 	}
 }
+
+func TestPostponedComparisonIsAwaited(t *testing.T) {
+	var edge endpoint
+	edge.addNetwork(1)
+	var empty endpoint
+	for _, e := range []*endpoint{&edge, &empty} {
+		e.Open(&e.table, e)
+		if e.ReceiveDigests(&e.table, e, &wire.NetworkDigests{IsPostponed: true}); !e.IsAnswerAwaited() || e.HasUnsent() || len(e.output) != 1 {
+			t.Errorf("awaited: %t, unsent buckets: %t, %d messages; expected only the digests and an awaited answer", e.IsAnswerAwaited(), e.HasUnsent(), len(e.output))
+		}
+	}
+}
