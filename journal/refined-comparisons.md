@@ -72,4 +72,13 @@ In the timed simulation the reflector then served after 2.3 s, with no copy from
 
 With those the reflector received 1.0 times the table, served after 1.2 s, and suspended no session.
 
+At the end of a cold start, each table that had been whole was reduced and compared again with every reflector. For a switch of large racks that took over 100 ms, to drop a few thousand of 130,000 records, and failed its links.
+A table is now reduced only if more than an eighth of it is of other racks.
+
 **What remains:** a comparison confirms a holder only if no change is in flight. So a partial table that was last compared under load may have none, and is then pulled whole.
+
+## The merges of a cold start
+
+A streamed address costs a reflector's process about 4 µs, and its loop 2.2, against 0.55 in a copy, which is in hash order. The profile is flat: the table 33%, the store 27%, the collector 12%, system calls 10%.
+Prefetching the entries that an insertion moves, and its slot in the index of IPs, gained nothing in `BenchmarkColdStart`: 1,133 and 1,140 ns without, 1,211 and 1,281 with it (`ablations/insertion-prefetch.patch`).
+About 1.4 reflectors send each new address to the mesh, because a standby one has it from the switch first. A repeat costs only a lookup.

@@ -93,3 +93,15 @@ func TestHeldSwitchGetsTheLoadedNetworks(t *testing.T) {
 		t.Errorf("the empty switch was sent %d digests and %d records, expected 1 and 400", empty.digestCount, empty.recordCount)
 	}
 }
+
+func TestRepeatedDeclarationIsNotDistributed(t *testing.T) {
+	f := newFixture(t)
+	f.send(f.Connect(meshPeer, wire.RoleReflector), &wire.Status{IsServing: true}, &wire.Adjacency{Reflector: meshPeer.RouterID, Sequence: 1, Reflectors: []fabric.RouterID{self.RouterID}})
+	observer, value := newNetworkProbe(f.second), makeDeclarations(1).GetValue(vrf.GetDeclarationKey(3, 0))
+	for sequence, content := range []vrf.Value{value, value, nil} {
+		f.send(f.first, &wire.NetworkRecords{Records: []*vrf.Record{{Key: vrf.GetDeclarationKey(1, 0), Sequence: fabric.Sequence(1 + sequence), Value: content}}})
+	}
+	if observer.recordCount != 2 {
+		t.Errorf("another switch was sent %d records, expected the declaration and its withdrawal", observer.recordCount)
+	}
+}

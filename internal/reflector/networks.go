@@ -105,8 +105,13 @@ func (service *networkService) receiveRecords(p *peer, message *wire.NetworkReco
 		records = nil
 	}
 	for _, record := range records {
-		if acceptsAll || record.Kind == vrf.KindDeclaration && p.replica.Racks.Contains(fabric.RackID(record.Owner)) {
+		if acceptsAll {
 			service.applyRecord(record, p.neighbor == nil)
+		} else if record.Kind == vrf.KindDeclaration && p.replica.Racks.Contains(fabric.RackID(record.Owner)) {
+			// Each switch of the rack writes its own version of one content, until the first has returned.
+			if current := service.table.Get(record.Key); current == nil || !vrf.IsEqual(record.Value, current.Value) {
+				service.applyRecord(record, true)
+			}
 		} else if current := service.table.Get(record.Key); record.Kind == vrf.KindSubnet && record.IsWithdrawn() && current != nil && current.Sequence >= record.Sequence {
 			if record.Supersedes(current) {
 				r.logger.Warn("removed a subnet that a rack knows to have left its network", "vni", record.Index, "network", vrf.NetworkID(record.Owner), "switch", p.id)

@@ -13,4 +13,7 @@ A source must now deliver 16,384 prefixes per 500 ms, and a held switch is told 
 
 **Cost.** While it loads, the reflector gets no votes from the held reflectors, and answers no held switch. Smaller tables are compared as before. A reflector with an outdated disk still asks every peer at once.
 
+With 60 switches and a million prefixes the restart now causes 16 MB of traffic, and the longest stall is 18 ms.
+Their first declaration took 7 GB, because each of a rack's 6 switches wrote its own version. A reflector now ignores a declaration whose content it has.
+
 **Tests:** `limits/empty_reflector_with_many_prefixes`, `TestEmptyReflectorLoadsNetworksFromOnePeer` and `TestHeldSwitchGetsTheLoadedNetworks`.

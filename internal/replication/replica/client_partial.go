@@ -197,16 +197,12 @@ func (c *Client) dropInherited(now fabric.Instant, imported *Import) {
 		_, isPulling := f.pulls[imported.VNI()]
 		return !f.isUsable() || isPulling || imported.confirmed&f.bit == 0
 	}
-	if imported.staging != nil || slices.ContainsFunc(c.feeds, isUnproven) {
+	if imported.staging != nil || slices.ContainsFunc(c.feeds, isUnproven) || c.keepInherited(imported) {
 		return
 	}
 	partial, liveCount, inherited := imported.partial, imported.CountLive(), table.NewSegment(imported.VNI())
 	imported.DeleteFunc(func(record *fabric.Address, _ bool) bool {
 		change := c.pending.find(record.Key)
-		if !record.IsWithdrawn() {
-			// An offer may have confirmed a record that is later than the reflector's list of racks.
-			partial.hosting.add(imported.confirmed, record.Rack)
-		}
 		isDropped := !c.config.Racks.Contains(record.Rack) && (change == nil || change.pendingFeeds == 0)
 		if isDropped {
 			inherited.Merge(record)
