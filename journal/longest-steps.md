@@ -16,7 +16,7 @@ and samples the stack of a long one. The nodes share a heap, so collections run 
 
 | step | before, ms | change |
 |---|---|---|
-| a starting switch resolves the addresses of its racks | 42 at 65,000; 1,659 at 750,000 | 2,048 per step. Its first table waits for the last |
+| a starting switch resolves the addresses of its racks | 42 at 65,000; 1,659 at 750,000 | 1,024 per step. Its first table waits for the last |
 | the first partial answer builds the index of racks | 65 to 76 at 1.5 million | 32,768 records per step, while the request waits |
 | the filter of all keys grows | 110 to 145 | it takes its final 16 MB at 65,536 keys |
 | a reflector counts a restored table | 115 to 189, with the lab's history | one change per rack |
