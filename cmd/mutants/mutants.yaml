@@ -830,3 +830,18 @@
   old: "removal.finalID = service.markers.getNextID()"
   new: "removal.finalID = removal.firstID"
   test: internal/reflector TestRemovalAwaitsEveryReflectorAndItsSwitches
+- name: delegated-offer-needs-no-flush
+  file: internal/replication/replica/delegation.go
+  old: "d.holder.source.IsFlushedSince(d.receivedAt)"
+  new: "d.holder.source.IsFlushed()"
+  test: internal/reflector TestDelegatedOfferWaitsForALaterFlushOfItsHolder
+- name: refined-answer-ends-before-its-ranges
+  file: internal/replication/replica/answers.go
+  old: "if t.hasRefined {"
+  new: "if false {"
+  test: internal/replication/replica TestRecoveryAwaitsTheRefinedRanges
+- name: recovery-ignores-the-backlog
+  file: internal/replication/replica/backlog.go
+  old: "return batch.generation < generation })"
+  new: "return false })"
+  test: internal/replication/replica TestFlushAwaitsTheBacklogOfOffers

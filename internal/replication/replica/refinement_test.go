@@ -311,3 +311,37 @@ func TestRecoveringReflectorRequestsEachOfManyTenantSegmentsOnce(t *testing.T) {
 		t.Errorf("the reflector received %d records and had up to %d pulls from one peer, expected about %d and at most %d", count, maxPullCount, segmentCount*recordCount, segmentCount/4)
 	}
 }
+
+func TestRecoveryAwaitsTheRefinedRanges(t *testing.T) {
+	const recordCount = 10_000
+	latest := makeTables(1, recordCount, func(index int) fabric.Sequence { return fabric.Sequence(2 - min(1, index%1000)) })
+	f := &meshFixture{TB: t, now: testStart}
+	outdated := f.addServer(tuning.GetDefaults(), makeUnchangedTables(1, recordCount)...)
+	session := f.connect(outdated, f.addServer(tuning.GetDefaults(), latest...))
+	for !session.peer.HasBeenFlushed() {
+		f.runStep(1)
+	}
+	if outdated.GetTable(1).GetRootDigest() != latest[0].GetRootDigest() || outdated.Counters.BulkRecordsReceived > 100 {
+		t.Errorf("the peer is flushed after %d records, and the digests differ: %t", outdated.Counters.BulkRecordsReceived, outdated.GetTable(1).GetRootDigest() != latest[0].GetRootDigest())
+	}
+}
+
+func TestFlushAwaitsTheBacklogOfOffers(t *testing.T) {
+	// The differing tenant segment is late, but not in the last message, which is short.
+	const segmentCount, differingIndex = 5 * backlogBudget, 4 * backlogBudget
+	latest := makeTables(segmentCount, 1, func(index int) fabric.Sequence {
+		if index == differingIndex {
+			return 2
+		}
+		return 1
+	})
+	f := &meshFixture{TB: t, now: testStart}
+	outdated := f.addServer(tuning.GetDefaults(), makeUnchangedTables(segmentCount, 1)...)
+	session := f.connect(outdated, f.addServer(tuning.GetDefaults(), latest...))
+	for !session.peer.HasBeenFlushed() {
+		f.runStep(1)
+	}
+	if differing := &latest[differingIndex]; outdated.GetTable(differing.VNI()).GetRootDigest() != differing.GetRootDigest() {
+		t.Errorf("the peer is flushed before its offer of VNI %d is merged", differing.VNI())
+	}
+}
