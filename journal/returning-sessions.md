@@ -23,6 +23,8 @@ Keeping the filters alone, as a first prototype did, was wrong in two ways. Read
 
 A Lookup no longer flushes the stream. Its answer is the current record, which no earlier change can replace, so only the watermark must precede it.
 
+A switch's replay was one step of the loop: 31 ms for 65,000 changes that it imports, and 136 ms for 260,000. It now takes steps of about 4 ms, one switch after another. A reflector's replay is still one step, of at most 65,536 changes.
+
 | seed 1, one run each | before | after |
 |---|---|---|
 | late moves; false detections | 139; 91 | 0; 0 |

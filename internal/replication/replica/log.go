@@ -17,7 +17,7 @@ const (
 	// tableSizeDivisor. A longer replay would cost more than a reconciliation.
 	logRetention                   = time.Minute
 	maxLogFactor, tableSizeDivisor = 4, 4
-	// A replay is one step of the loop. So only longReplayBurst at once, and then longReplayRate a second, exceed LogSize.
+	// A replay looks up each change. So only longReplayBurst at once, and then longReplayRate a second, exceed LogSize.
 	longReplayRate, longReplayBurst = 2, 8
 	// A switch's first session has no key filters, so its replay has every change of the large tenant segments. A recovering reflector sends a
 	// switch that imports on demand at most LogSize over onDemandReplayDivisor. After a heal, a replay costs less than reconciling them all.

@@ -102,12 +102,14 @@ type Server struct {
 	// hasWaitingJoins means that some join may need a scoped round. urgent holds the tables of the open ones.
 	hasWaitingJoins bool
 	urgent          []*Table
-	vacancies       vacancies
-	filteredKeys    filteredKeys
-	recipients      recipientIndex
-	chunk           chunk
-	output          changeBatch
-	receipts        wire.Receipts
+	// replaying holds the switches with an unfinished replay, oldest first, among former ones.
+	replaying    []*Peer
+	vacancies    vacancies
+	filteredKeys filteredKeys
+	recipients   recipientIndex
+	chunk        chunk
+	output       changeBatch
+	receipts     wire.Receipts
 }
 
 type serverSegment struct {
@@ -224,8 +226,9 @@ func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabri
 // whether work remains. Changes and answers to requests wait for the owner's calls of each Peer.
 func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	s.outputCost, s.backlogCost = 0, 0
+	isReplaying := s.advanceReplays()
 	if s.IsRestoring() {
-		return false
+		return isReplaying
 	}
 	s.window.update(now)
 	s.sendRequests(now)
@@ -237,7 +240,7 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	hasWork = s.reviewDelegations() || s.backlogCost >= backlogBudget || hasWork
 	hasWork = s.advanceScope(now) || s.isReadinessDue || hasWork
 	s.retention.advanceWatermark(now)
-	return s.retention.collectTombstones(now) || hasWork
+	return s.retention.collectTombstones(now) || hasWork || isReplaying
 }
 
 // updateReadiness tells a few switches per call that the table is complete, because each is offered all its tenant segments first.

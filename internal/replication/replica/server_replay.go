@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/codec/wire"
+)
+
+// A returning switch may be owed 262,144 changes, each of which is looked up in the table. So a long replay takes several steps
+// of the loop. Whatever must follow all earlier changes waits for its end: the other changes, answers, markers and Readiness.
+
+// replayScanCount changes that the switch does not need cost as much as one that it is sent.
+const replayScanCount = 8
+
+// replay is the part of a stream that exists while its peer is in Server.replaying.
+type replay struct {
+	isActive bool
+	markers  []wire.Marker
+}
+
+// startReplay sends the first step of a new session's changes. A reflector's are at most LogSize, and take one step.
+func (stream *stream) startReplay() {
+	p := stream.peer
+	if p.isReflector || stream.sendReplayStep() {
+		stream.flush(!stream.isOfferPremature())
+		return
+	}
+	stream.replay.isActive, p.server.replaying = true, append(p.server.replaying, p)
+}
+
+// sendReplayStep reports whether no change before the session's start is left.
+func (stream *stream) sendReplayStep() (isDone bool) {
+	p := stream.peer
+	s := p.server
+	stream.validateCursor()
+	s.output.reset()
+	for budget := replayScanCount * p.parameters.BulkBudget; budget > 0 && stream.skipUnmarked() && stream.eagerIndex < stream.replayEnd; stream.eagerIndex++ {
+		if budget--; stream.addEagerChange() {
+			budget -= replayScanCount
+		}
+	}
+	stream.index = stream.eagerIndex
+	s.output.send(p.transport)
+	return stream.eagerIndex >= stream.replayEnd
+}
+
+// holdMarker reports whether marker waits for the end of the replay.
+func (r *replay) holdMarker(marker *wire.Marker) bool {
+	if r.isActive {
+		r.markers = append(r.markers, *marker)
+	}
+	return r.isActive
+}
+
+// advanceReplays runs one step of the oldest replay, and reports whether some is unfinished.
+func (s *Server) advanceReplays() bool {
+	s.replaying = slices.DeleteFunc(s.replaying, func(p *Peer) bool { return !p.stream.replay.isActive })
+	if len(s.replaying) == 0 {
+		return false
+	}
+	if p := s.replaying[0]; p.stream.sendReplayStep() {
+		markers := p.stream.replay.markers
+		p.stream.replay, s.isReadinessDue = replay{}, true
+		p.stream.flush(!p.stream.isOfferPremature())
+		for index := range markers {
+			p.SendMarker(&markers[index])
+		}
+	}
+	return true
+}
