@@ -33,10 +33,12 @@ The simulator, 12 reflectors in 3 regions, seconds until the empty reflector ser
 - **The stalling reflector never resumed its own sessions,** which takes BFD's handshake and a round trip. It acknowledged markers, but left the one request that followed its offers unanswered.
   A suspended reflector is asked only while no working one is, and never becomes the only source of a tenant segment, so a dead one holds nothing.
 
+On real processes the empty reflector served after 2.0 s in three runs at 600 of 800, and after 1.9, 4.8 and 3.5 s at 250 of 400, 1,500 of 1,700 and 2,500 of 2,800. No run had a violation.
+
 ## Relays by origin
 
 A reflector now relays at once only the changes of an origin that the peer does not hear, and only if it is among the first two that hear both promptly, in the ring of router IDs from that peer.
-Everything else waits for receipts as usual, so a wrong choice costs the relay interval. With 48 reflectors of which one stalls, the prototype relayed 3,500 to 5,100 records a second per reflector instead of 87,000 to 97,000, and its input fell from 3.0 to 1.3 MB/s.
+Everything else waits for receipts as usual, so a wrong choice costs the relay interval. With 48 reflectors of which one stalls, each gets 1,500 to 5,500 relayed records a second instead of 87,000 to 97,000, and its input is 1.3 instead of 3.0 MB/s, in a simulator that charges CPU time.
 
 ## What is left
 

@@ -625,6 +625,21 @@
   old: " && !rack.vms.isDeletionPending(key)"
   new: ""
   test: internal/lab/sim TestSavedScenariosKeepEveryPromiseUnderOtherTiming/earlier-location-after-timeout
+- name: round-ignores-a-suspended-reflector-that-nobody-asks
+  file: internal/replication/recovery/mesh.go
+  old: "return t.workingMesh"
+  new: "return t.openMesh"
+  test: internal/replication/recovery TestAnswerWaitsForTheSwitchesOnlyIfNobodyAsksTheSuspendedReflector
+- name: scope-ignores-the-backlog-of-a-switch
+  file: internal/replication/replica/server_scope.go
+  old: "p.promoteOffers(vni)"
+  new: ""
+  test: internal/reflector TestScopeOvertakesTheBacklogOfASwitchAndLargeTablesComeLast
+- name: replay-replaces-the-offers-to-a-restarted-reflector
+  file: internal/replication/replica/server_restore.go
+  old: " && p.source.IsFirstSession()"
+  new: ""
+  test: internal/reflector TestFirstReplayReplacesTheOffersOfLoggedRoutes
 - name: return-round-ignores-omissions
   file: internal/replication/recovery/round.go
   old: "t.recordOmissions(r)"

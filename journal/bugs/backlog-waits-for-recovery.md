@@ -24,6 +24,9 @@ Of 200 dense seeds from 910000000, 9 missed a deadline in 0.4 and 6 of those now
 
 The first four crash loops that were written passed in 0.4 too: with 12 or 40 racks and outages of up to 2 s, no rack collects 32 deletions. One with staggered restarts failed 1 seed of 4 in 0.4, and none now.
 
+Later, 250 generated crash loops were simulated: 2 to 4 sites, every kind of disk, outages of 0.1 to 4 s, runs of 0.15 to 7 s, and 4 to 10 faults of links and switches meanwhile. 90 of them mostly had a further absent reflector.
+None had a wrong answer or a late withdrawal. Two had late moves, both where every table was lost and a reflector was absent, which joins wait for by design. The withdrawal of 10 s that the tester saw once was not reproduced, also not in 58 of them with 0.4.
+
 **The first version caused a wrong answer.** The rack repeated its changes when the recovery began, and no longer when it ended. In `open/late-reports-of-one-way-link` a deleted VM's record from an old disk then stayed, in 30 of 30 timing streams;
 by the code, a switch had accepted the repeated deletion by a table that still lacked the record. The 2,700 seeds above had not shown that. The rack now repeats at both steps. A rack process of 0.4 behind a switch of 0.5 repeats only at the first.
 
