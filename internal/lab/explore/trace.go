@@ -94,6 +94,9 @@ func describeValue(value reflect.Value) string {
 	case fabric.Timestamp:
 		return fmt.Sprint(int64(time.Duration(typed-startTime).Round(tickDuration) / tickDuration))
 	case fabric.RouterID:
+		if typed == 0 {
+			return "none"
+		}
 		return nodeIndex(typed - 1).String()
 	case wire.SegmentDigest:
 		return fmt.Sprintf("%04x", uint16(typed.Digest))
