@@ -45,5 +45,5 @@ Everything else waits for receipts as usual, so a wrong choice costs the relay i
 The flapping reflector may have the only copy of a record, so a round needs its answer. A new session, the marker and a pull each need it to run once, and a handshake across regions sometimes twice.
 A reflector that runs for a tenth of the time or less therefore still delays an empty one by 3 to 7 periods (7.4 s at 1,000 of 1,050), and a starting switch by one or two. At 200 of 220 no session lasted, and the empty reflector served only after the stalls.
 
-4,000 random walks of the explorer each passed in `recovery`, `chain` and `scoped`. Those with time fail within 600 seeds, as in release 0.4: in `revisions` (seed 105) and `scoped-chain` (147) a second timer
-declares an unverified record live before any source has answered, and `collection` (335) has a deadlock. Whether the model or the protocol is wrong there was not examined.
+4,000 random walks of the explorer each passed in `recovery`, `chain` and `scoped`. Those with time fail within 600 seeds, as in release 0.4: in `revisions`, `scoped-chain` and `collection` a reflector
+keeps a deleted address from an old disk, for which no source has evidence. The protocol permits that, and the oracle does not. `collection` also had a deadlock in 0.4 (seed 335), which was not examined.
