@@ -5,7 +5,7 @@
 At 2e9e2cc1 an overload delayed more than moves. One run of `scenarios/capacity.yaml` (10,000 moves/s) at a7c49262 had withdrawals of up to 4.6 s, 1,122 false detections, and an empty reflector that
 never served. In `scenarios/overload.yaml` some moves waited 93 s while later ones took 13. In `scenarios/tenant-burst.yaml` other tenants' moves took seconds.
 
-All runs below shared the machine with builds at idle priority, which took 2 to 5 of its 32 cores during the full-size ones. Each figure is one run.
+The runs below shared the machine with builds at idle priority, which took 2 to 5 of its 32 cores during the first full-size ones. Each figure is one run.
 
 ## Who waited
 
@@ -29,7 +29,50 @@ the median move spent 665 ms between its first and its last reflector. A reflect
 | A join marks only its tenant segment's unsent changes | It invalidated all marks of three feeds, and every second move causes joins | the profile at full size: `sendEagerChanges` 1.61 → 1.17 cores |
 | The pending changes keep their memory between standby batches | The table shrank and grew with each batch: 110 KB/s per switch, and page faults | the same: `addPending` 0.79 → 0.58 cores |
 
+**A fixed `nice 10` was a regression.** With 80 switches and 8 recovering reflectors on 4 cores, another developer (a model) counted 727 to 2,353 false detections and up to 8 late failovers, against at most 41 and none at `nice 4`.
+So the increment follows the switches per reflector: 4 up to 15 of them, and 10 from 49.
+
 A tenant segment with over a quarter of its process's waiting moves loses their order, and takes turns. Five tenants that burst with moves at once count as an overload.
+
+## The backlog hid between the reflectors
+
+With the changes above, 375 switches at 8,000 moves/s still collapsed when a reflector restarted: withdrawals took up to 4.9 s. A build that logged each reflector's lateness showed two causes.
+
+- [Switches offered their tables to the healthy reflectors](bugs/overflow-revokes-healthy-feeds.md).
+- **No rack saw the overload.** A reflector reads its switches' short messages first, and returns their routes at once. The median move left its rack after 39 ms, and then waited 745 ms between the reflectors, where withdrawals waited behind it.
+
+| option | verdict |
+|---|---|
+| **The throttle also times acceptances** | Chosen. An acceptance needs another reflector's disk, so it passes through the mesh. It counts only on a saturated host, so slow disks alone throttle nothing |
+| **Three reviews in a row with 20 threads per core make returns late from 100 ms** | Chosen. The run queue alone was [rejected earlier](admission-control.md#the-throttle), because other work may keep it long. Returns are quick then |
+| A reflector whose input lags reports its sessions as lagging | Not built. It would drop every switch that only others hear while a third reflector restarts |
+| Read each mesh stream ahead, and apply adjacencies and attachments first | Not built. It is sound, because both are versioned, but needs a buffer of megabytes per session, and ends TCP's backpressure. **So a reflector that is slow on its own machine still reads a withdrawal behind the changes** |
+
+The next run of that scenario had no violation, but the machine was also quieter, so it does not separate these changes.
+
+## At full size
+
+One run on 32 cores: 400 moves/s, a burst of 60,000 creations at 3 s, and from 20 s on 10,000 moves/s with a blackholed link, an empty reflector, a link failure, and a killed and a paused switch.
+
+| build | other work, cores | moves p50 / p99 / max, ms | slowest withdrawal, ms | false detections | empty reflector serves, s | switches + reflectors + racks at 10,000 moves/s, cores |
+|---|---|---|---|---|---|---|
+| a7c49262, `scenarios/capacity.yaml` itself | 2.3 | 779 / 18,412 / 49,175 | 4,616 | 1,122 | never | 16.9 + 7.4 + 2.1 |
+| about the first table | 4.2 | 351 / 2,085 / 22,085 | 2,488 | 963 | 22 | 15.6 + 6.7 + 2.1 |
+| all, and [cheaper recoveries](restart-of-all-reflectors.md) | only what the lab left idle | 224 / 425 / 939 | 457 | 10 | 4.4 | 15.6 + 6.3 + 2.1 |
+
+The last run had no late move of any tenant. Its only violations were the burst's own creations, which took up to 11.8 s.
+It gave the lab's processes precedence over the builds, which the others did not, so **part of its gain is a quieter machine**.
+
+**Where the time goes** at 10,000 moves/s, in cores of the second run. The roofline of about 16 cores is [unchanged](input-batching.md#where-the-time-goes).
+
+| part | cores | what would remove it |
+|---|---|---|
+| switches: merging, of which prefetching stalls 1.7 and the lab's history 0.5 | 4.7 | huge pages, which [failed on this host](input-batching.md#what-failed) |
+| switches: pending changes and the standby feeds' repeats | 1.9 | omitting the repeats by receipts, as in the mesh. With the reflectors' share that is about 3 cores, and changes what a switch knows of each reflector's copy. Not built |
+| switches: system calls and parking | 4.4 | |
+| switches: frames, tasks, joins and timers | 4.6 | |
+| reflectors: feeds and answers 2.2, input 1.6, the store 0.9, garbage 0.5, the rest 1.5 | 6.7 | |
+| rack processes | 2.1 | |
 
 ## A late move can delay broadcasts
 

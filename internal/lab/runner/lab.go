@@ -76,6 +76,8 @@ type lab struct {
 	// cleanups run in reverse order.
 	cleanups      []func() error
 	progressMutex sync.Mutex
+
+	switchNiceIncrement int
 }
 
 // member is the lab's state of one node.
@@ -167,6 +169,7 @@ func (instance *lab) prepare(source *scenario.Scenario) (err error) {
 		instance.publisher.LocalIP = fabric.ConvertAddr(host.addresses[host.self])
 	}
 	instance.launcher = machine.NewLauncher()
+	instance.switchNiceIncrement = machine.ComputeNiceIncrement(len(instance.listLocalIDs(instance.Topology.Switches)), len(instance.listLocalIDs(instance.Topology.Reflectors)))
 	instance.stopNodes = sync.OnceFunc(func() {
 		instance.crashes.stop()
 		instance.launcher.Close()
@@ -253,12 +256,16 @@ func (instance *lab) writeConfig(id topology.NodeID) error {
 func (instance *lab) startNode(id topology.NodeID) error {
 	node, logPath := &instance.Topology.Nodes[id], instance.GetNodePath(id, ".log")
 	arguments := []string{os.Args[0], string(node.Role), "--config", instance.GetNodePath(id, ".yaml")}
+	niceIncrement := 0
+	if node.Role == scenario.RoleSwitch {
+		niceIncrement = instance.switchNiceIncrement
+	}
 	var environment []string
 	if node.Role == scenario.RoleReflector && os.Getenv("GOMAXPROCS") == "" {
 		// Each reflector would otherwise spin and collect garbage on every core of the shared host.
 		environment = []string{fmt.Sprint("GOMAXPROCS=", max(4, runtime.NumCPU()/len(instance.listLocalIDs(instance.Topology.Reflectors))))}
 	}
-	child, err := instance.launcher.Start(cmp.Or(instance.members[id].binaryPath, ownBinaryPath), arguments, environment, node.Role == scenario.RoleSwitch, logPath, func(child *machine.Process) {
+	child, err := instance.launcher.Start(cmp.Or(instance.members[id].binaryPath, ownBinaryPath), arguments, environment, niceIncrement, logPath, func(child *machine.Process) {
 		if instance.superviseCrash(id) {
 			return
 		}
