@@ -15,6 +15,8 @@ type broadcastLoss struct {
 	*packet
 	// reason is a key of Report.Exempted, or "" if the loss counts toward a violation.
 	reason string
+	// hostedAt is since when the rack has hosted the tenant segment, or zero if it always has.
+	hostedAt fabric.Instant
 }
 
 // explainBroadcastLoss returns broadcastLoss.reason for sent, which should have reached the rack id by arrivalLimit.
@@ -97,7 +99,7 @@ func (w *worker) checkConsecutiveLosses(id fabric.RackID, losses []broadcastLoss
 			}
 		} else if firstLostAt = min(firstLostAt, lost.sentAt); lost.sentAt.Sub(firstLostAt) > broadcastDeadline {
 			w.addViolation(report.LateBroadcasts, finding{at: lost.sentAt, vm: noVM, links: w.racks[id].links},
-				"rack %d received no broadcast from %s s up to and including %s", id, w.formatTime(firstLostAt), lost.format())
+				"rack %d received no broadcast from %s s up to and including %s%s", id, w.formatTime(firstLostAt), lost.format(), w.describeHosting(lost))
 			return
 		}
 	}
@@ -106,6 +108,14 @@ func (w *worker) checkConsecutiveLosses(id fabric.RackID, losses []broadcastLoss
 			w.exemptGaps["broadcast_gap_ms"] = append(w.exemptGaps["broadcast_gap_ms"], convertToMilliseconds(duration))
 		}
 	}
+}
+
+// describeHosting points to the move that the loss may follow from.
+func (w *worker) describeHosting(lost broadcastLoss) string {
+	if lost.hostedAt == 0 {
+		return ""
+	}
+	return ", whose tenant segment it has hosted since " + w.formatTime(lost.hostedAt) + " s"
 }
 
 // checkBroadcasts counts the broadcasts that a rack should get during host, and verifies the
@@ -136,7 +146,7 @@ func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []broad
 			}
 		case len(receipts) == 0 && !sent.isProbe && arrivalLimit < host.end:
 			if reason, hasPath := w.explainBroadcastLoss(sent, id, host, arrivalLimit); hasPath {
-				losses = append(losses, broadcastLoss{sent, reason})
+				losses = append(losses, broadcastLoss{sent, reason, host.start})
 			}
 		}
 	}
