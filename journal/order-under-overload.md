@@ -6,6 +6,7 @@ At 2e9e2cc1 an overload delayed more than moves. One run of `scenarios/capacity.
 never served. In `scenarios/overload.yaml` some moves waited 93 s while later ones took 13. In `scenarios/tenant-burst.yaml` other tenants' moves took seconds.
 
 The runs below shared the machine with builds at idle priority, which took 2 to 5 of its 32 cores during the first full-size ones. Each figure is one run.
+The lab's switches ran at `nice 4` in the figures of a7c49262 and of the tester, and at `nice 10` in all others unless stated. No run has the later changes at `nice 4`.
 
 ## Who waited
 
@@ -62,6 +63,10 @@ One run on 32 cores: 400 moves/s, a burst of 60,000 creations at 3 s, and from 2
 
 The last run had no late move of any tenant. Its only violations were the burst's own creations, which took up to 11.8 s.
 It gave the lab's processes precedence over the builds, which the others did not, so **part of its gain is a quieter machine**.
+
+The same build in `scenarios/overload.yaml` carried about 22,000 moves/s, and caught up 8 s after the surge. It had 6 `late_broadcasts` beside the late moves, and 147 false detections.
+Its slowest moves, of 96 s, were of an unmanaged VM that was deleted while its move waited. Nothing announces that, so the address stays until it ages. The 93 s of the earlier run were probably the same.
+A VM that moves again within the delay of the backlog starts anew in its next rack, so the busiest 1% wait until the backlog ends.
 
 **Where the time goes** at 10,000 moves/s, in cores of the second run. The roofline of about 16 cores is [unchanged](input-batching.md#where-the-time-goes).
 
