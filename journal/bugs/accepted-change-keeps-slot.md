@@ -8,3 +8,6 @@ A developer (a model) found it while it ran a tester's scenario of a recovery on
 - **Test:** `TestChangeThatIsAcceptedWhileItWaitsTakesNoSlot`.
 
 The same runs showed that a `nice` increment of 10 starves the switches of a small lab: 727 to 2,353 false detections and 1 to 8 late failovers, against at most 41 and none at 4.
+
+With both repaired, three new seeds had 11, 0 and 0 late moves, and release 0.4 beside them 967, 996 and 111. The 11 were moves from just before the outage, which only the disks had.
+A recovering reflector offers those to a switch only once its own pulls have ended, and that run took until 3.1 s after its start. This stays open.
