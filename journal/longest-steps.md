@@ -27,27 +27,31 @@ and samples the stack of a long one. The nodes share a heap, so collections run 
 
 A prefetch of the tenant segments in the order of their hash table gained nothing, because the loads already overlapped. The order of allocation saves the misses of the TLB.
 
-`scenarios/load/import-all.yaml` still had 1,138 false detections on real processes once the steps were sliced. A quarter of a switch's CPU time was the collector, half of it in assists on the loop: 90,000 tenant segments are 40 MB of pointers,
+The first fault of `scenarios/load/import-all.yaml` still caused 1,138 false detections on real processes once the steps were sliced. A quarter of a switch's CPU time was the collector, half of it in assists on the loop: 90,000 tenant segments are 40 MB of pointers,
 and the headroom assumed a heap without any. With that and the order of allocation, the same run had 143, and no violation.
 
 Any tenant's change of a prefix emptied every switch's cache of routed flows. A flow now depends on one of 1,024 counters, by its network. A change of a network or a subnet still empties all, because it can put another network in a conflict.
 
 ## Results
 
-One run, with all cases at once on 8 cores of a busy Xeon VM. The longest step in ms:
+One run, with all cases at once on 8 cores of a busy Xeon VM. Single steps vary by a factor of two there. The longest step in ms:
 
 | limit | switch | reflector | rack process |
 |---|---|---|---|
-| 1.8 million addresses in 9,000 tenant segments, 150,000 per switch | 24 | 17 | 4 |
-| a tenant segment of 1.5 million, 62,500 per switch | 52 | 118, with the lab's history | 4 |
-| the same with `import: on_demand` | 15 | 135, with the lab's history | 8 |
-| 100,000 tenant segments with `import: all` | 19 | 54 | 2 |
-| 65,000 addresses in a rack | 9 | 4 | 3 |
-| 1,024 subnets of 8 gateways in a network | 3 | 3 | 1 |
-| 1,048,576 prefixes in a rack | 3 | 4 | 1 |
+| 1.8 million addresses in 9,000 tenant segments, 150,000 per switch | 25 | 15 | 6 |
+| a tenant segment of 1.5 million, 62,500 per switch | 50 | 34 | 4 |
+| the same with `import: on_demand` | 9 | 47 | 5 |
+| 100,000 tenant segments with `import: all` | 25 | 30 | 3 |
+| 65,000 addresses in a rack | 17 | 5 | 3 |
+| 1,024 subnets of 8 gateways in a network | 4 | 4 | 1 |
+| 1,048,576 prefixes in a rack | 5 | 4 | 1 |
+
+So the aim is met at three of the seven limits, and missed by up to 2.5 times at the others.
 
 ## What remains
 
 - A partial answer is one step of the reflector, and the commit of a fill one of the switch. Both are linear in the addresses that the switch's racks have in that tenant segment. To slice them, a change must be able to pass its key's record.
 - A reflector takes over each stored tenant segment in one step, and offers a switch all of its tenant segments in one.
 - A table that grows past 786,432 records by single changes splits in one step of 23 ms. A sweep compares a whole table in one.
+- The whole `import-all.yaml` on 8 cores had 611 false detections and one late move, against 1,047, 37 missed deadlines and 60 final mismatches with only the slices.
+  After the loss of a reflector each of the 40 switches needs about 100 ms of CPU time to offer its 90,000 tenant segments to the others, all at once. Fewer offers would end that; shorter steps do not.
