@@ -20,7 +20,7 @@ A multicast already had that date and that rule. A tunneled unicast had two unus
 - On the first link the date displaces the stamp of steering, which would double the datagrams of a sparse flow. So the ingress derives it from the last-seen stamp, which is in its own clock.
 - That stamp is a lower bound. My first draft took it as it is, but a device with a lasting backlog keeps it at the start of that backlog, and a busy guest would have reached no new VM for 30 s. Beyond 100 ms the rack now dates the frame itself.
 - The rack drops a frame from over 500 ms before its port's attach, and the ingress routes none from over 500 ms before the last change of its subnet. Without that margin, the lower bound could drop the first replies to a new guest.
-- A restored port and one that returns from an aborted migration take any frame. So does an emulated VM, whose frames are not dated.
+- A port that returns from an aborted migration takes any frame. At first [a restored one did too](bugs/restored-port-gets-former-tenant.md). The frames of an emulated VM are not dated.
 
 **Cost:** a guest's unicast has 24 more bytes on the last link, within the room that `underlay_mtu` already leaves.
 
@@ -30,6 +30,6 @@ A multicast already had that date and that rule. A tunneled unicast had two unus
 |---|---|
 | The next tenant arrives within 500 ms of the frame's sending | **no design closes all of it.** To the fabric, the next tenant's VM is the same as a restarted one, and two machines can order a send and an attach only to within their clocks' error. A tighter bound costs first replies |
 | A frame from a third-party switch | **cannot be closed here:** VXLAN has no send time |
-| A frame that the underlay holds for over 34 s | the date has 16 bits. A switch that was paused that long drops the dated frames of its next second |
+| A frame that the underlay holds for over 34 s | the date has 16 bits. A switch that was paused that long drops [the frames that may be old](bugs/resumed-switch-drops-unicasts.md) for a second |
 | The ingress or the last rack has just restarted, and has no fabric time | dropping undated frames would break the forwarding of a cut-off node |
 | A frame in the socket of a paused rack process | no leak: that process reads its socket before it can complete a detach and an attach, and the date covers it too |

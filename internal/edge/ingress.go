@@ -17,7 +17,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 		return
 	}
 	if p.IsFromPort && !packet.GetDestination(p.Frame).IsMulticast() {
-		if s.links.DateUnicast(now, p); s.forwarder.DropOutdatedFrame(now) {
+		if s.links.DateUnicast(now, p); s.forwarder.DropOutdatedFrame(now, p.SendTime) {
 			return
 		}
 	}

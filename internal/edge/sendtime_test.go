@@ -30,6 +30,9 @@ func TestTunneledUnicastHasTheTimeOfItsSender(t *testing.T) {
 	if f.receiveDelayedPacket(remoteMAC, 2*packet.MaxSendTimeAge); f.findOutput(testVNI) != nil {
 		t.Error("tunneled a frame whose age no SendTime can express")
 	}
+	if f.receiveDelayedPacket(remoteMAC, 0); f.edge.device.Drops[node.DropFloodQueue] != 1 {
+		t.Error("dropped a frame that was sent after the pause")
+	}
 }
 
 func TestGatewayRoutesNoFrameFromBeforeItsSubnet(t *testing.T) {

@@ -11,8 +11,14 @@ import (
 
 func TestGuestGetsNoUnicastFromBeforeItsAttach(t *testing.T) {
 	vm := makeVM(1, true)
-	for isRestored, expectedCount := range map[bool]int{false: 3, true: 4} {
-		f, port := newPortFixture(t, Arrival{VM: vm, IsRestored: isRestored})
+	for name, expectedCount := range map[string]int{"attached": 3, "crashed": 3, "resumed after its attach": 3, "resumed": 4} {
+		f, port := newPortFixture(t, Arrival{VM: vm, IsRestored: name != "attached"})
+		switch name {
+		case "resumed after its attach":
+			f.host.ResumeHandover(f.Now, f.host.ExportHandover(f.Now))
+		case "resumed":
+			f.host.ResumeHandover(f.Now, Handover{ExportedAt: f.Now, Racks: []RackHandover{{ID: testRack}}})
+		}
 		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindHoldover, ReceivedAt: racktest.WallClock})
 		f.RunFor(2 * time.Second)
 		port.frames = nil
@@ -21,7 +27,7 @@ func TestGuestGetsNoUnicastFromBeforeItsAttach(t *testing.T) {
 			f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, LastSeen: lastSeen, Frame: packet.AppendUDP(nil, &packet.UDP{SourceMAC: 2, DestinationMAC: vm.MAC})})
 		}
 		if len(port.frames) != expectedCount {
-			t.Errorf("with IsRestored %v, the port got %d unicasts, expected %d", isRestored, len(port.frames), expectedCount)
+			t.Errorf("%s: the port got %d unicasts, expected %d", name, len(port.frames), expectedCount)
 		}
 	}
 }

@@ -34,8 +34,9 @@ type portHandover struct {
 	Key      fabric.Key     `json:"key"`
 	Egress   []queuedEgress `json:"egress,omitempty"`
 	Awaiting []queuedFrame  `json:"awaiting,omitempty"`
-	// MigratedAt is that of attachedPort, if a broadcast from before it can still be dated.
+	// MigratedAt and AttachedAt are those of attachedPort, if a frame from before the former can still be dated.
 	MigratedAt fabric.Instant `json:"migrated_at,omitempty"`
+	AttachedAt fabric.Instant `json:"attached_at,omitempty"`
 }
 
 // LinkHandover has the BFD session and the token of one link.
@@ -108,7 +109,7 @@ func (rack *rack) exportQueuedFrames(now fabric.Instant) (ports []portHandover) 
 			exported.Awaiting = arrival.queue
 		}
 		if now.Sub(port.migratedAt) < time.Minute {
-			exported.MigratedAt = port.migratedAt
+			exported.MigratedAt, exported.AttachedAt = port.migratedAt, port.attachedAt
 		}
 		if key == port.key && (len(exported.Egress)+len(exported.Awaiting) > 0 || exported.MigratedAt != 0) {
 			ports = append(ports, exported)
@@ -121,14 +122,14 @@ func (rack *rack) exportQueuedFrames(now fabric.Instant) (ports []portHandover) 
 func (bridge *bridge) resumeQueuedFrames(rack *rack, ports []portHandover) {
 	// The earlier process has exported each recent arrival, so the broadcasts that have waited for this one are no duplicates.
 	for _, port := range rack.ports.byKey {
-		port.migratedAt = 0
+		port.migratedAt, port.attachedAt = 0, 0
 	}
 	for _, exported := range ports {
 		port := rack.ports.byKey[exported.Key]
 		if port == nil {
 			continue
 		}
-		port.migratedAt = exported.MigratedAt
+		port.migratedAt, port.attachedAt = exported.MigratedAt, exported.AttachedAt
 		for _, queued := range exported.Egress {
 			bridge.shaper.enqueueFrame(rack.id, port, queued)
 		}

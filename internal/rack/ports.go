@@ -47,7 +47,7 @@ type attachedPort struct {
 	probeTargetChangedAt fabric.Instant
 	// migratedAt is when the guest was attached or last came from another rack. After a crash it is the time of the restoration.
 	migratedAt fabric.Instant
-	// attachedAt is zero if the guest was here before: in the previous process, or until an aborted migration.
+	// attachedAt is migratedAt without the end of a prepared migration. It is zero if no frame from before it can be dated.
 	attachedAt fabric.Instant
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt  fabric.Instant

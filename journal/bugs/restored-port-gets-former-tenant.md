@@ -8,6 +8,8 @@ Found by a tester (a model).
 
 **Cause:** [a restored port takes any frame](../dated-unicasts.md): neither the handover nor the store has `attachedAt`. The known issues do not list this trigger, and their remedy, a second without use, does not help.
 
-It is a remainder of [that fix](paused-switch-delivers-to-next-tenant.md), and no regression. Not fixed.
+It is a remainder of [that fix](paused-switch-delivers-to-next-tenant.md), and no regression.
+
+**Fix:** the handover has the time of a recent attach, and after a crash the restoration counts as the attach, as for a multicast. `TestGuestGetsNoUnicastFromBeforeItsAttach` shows it too.
 
 **Test:** `test/bugs/isolation/restored_port_gets_former_tenant.py`.

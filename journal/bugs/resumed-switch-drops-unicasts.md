@@ -8,6 +8,9 @@ Found by a tester (a model).
 
 **Cause:** `DropOutdatedFrame` drops for 1 s after a pause of 30 s, and now covers [unicasts](../dated-unicasts.md). The switch answers BFD and echoes meanwhile, so the flows return to it, and it drops frames that were sent after the resumption.
 
-0.4 passes the script, so this is a regression. Not fixed.
+0.4 passes the script, so this is a regression.
+
+**Fix:** in that second a frame passes if its date is the present, unless it is also that of the pause's start, which the wrapped date cannot tell apart. So only a pause that ends within 1 s of a multiple of 68.7 s still costs that second.
+`TestTunneledUnicastHasTheTimeOfItsSender` shows it too.
 
 **Test:** `test/bugs/forwarding/resumed_switch_drops_unicasts.py`.

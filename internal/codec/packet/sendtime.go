@@ -36,6 +36,11 @@ func NewSendTime(at fabric.Timestamp) SendTime {
 	return max(SendTime(at>>sendTimeShift+1), 1)
 }
 
+// IsNear reports whether sent is within MaxSendTimeError of the fabric time at, or of one that is whole periods away.
+func (sent SendTime) IsNear(at fabric.Timestamp) bool {
+	return (time.Duration(int16(SendTime(at>>sendTimeShift)-sent)) << sendTimeShift).Abs() <= MaxSendTimeError
+}
+
 // GetAge returns how long before the fabric time now the frame was sent. It is zero for a time that is unknown or ahead.
 func (sent SendTime) GetAge(now fabric.Timestamp) time.Duration {
 	if sent == 0 || now == 0 {

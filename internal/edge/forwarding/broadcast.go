@@ -47,7 +47,7 @@ func (f *Forwarder) routeFlood(now fabric.Instant, tenant *tenants.Segment, p *p
 // ReceiveBroadcast is the egress's side. If its own election disagrees with the ingress's, it passes
 // the rack on to its own choice, unless the copy has been redirected or its own view is not current.
 func (f *Forwarder) ReceiveBroadcast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) {
-	if f.Observer.ObserveFrame(now, p.Frame); f.DropOutdatedFrame(now) {
+	if f.Observer.ObserveFrame(now, p.Frame); f.DropOutdatedFrame(now, p.SendTime) {
 		return
 	}
 	for _, id := range p.Racks {

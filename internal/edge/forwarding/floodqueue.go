@@ -21,7 +21,7 @@ const (
 	// floodQueueCapacity lets one tenant segment queue four times the default burst of limits.broadcast_rate.
 	floodQueueCapacity = 16384
 	// After maxPause without a run, the input may be so old that its packet.SendTime has wrapped. So the switch drops
-	// the frames that depend on that for backlogDuration, in which it reads that input.
+	// the frames that depend on that and may be old, for backlogDuration, in which it reads that input.
 	maxPause, backlogDuration = packet.MaxSendTimeAge, time.Second
 )
 
@@ -40,21 +40,29 @@ type floodQueue struct {
 	unfinished flood
 	// rackCount is what has been spent of rackBudget.
 	rackCount int
-	// ranAt is the time of the last ContinueFloods, or zero, and backlogUntil the end of the last backlogDuration.
-	ranAt, backlogUntil fabric.Instant
+	// ranAt is the time of the last ContinueFloods, or zero. The last pause began at pausedAt, and its backlogDuration ends at backlogUntil.
+	ranAt, pausedAt, backlogUntil fabric.Instant
 }
 
 func (queue *floodQueue) hasBudget() bool {
 	return queue.rackCount < rackBudget && len(queue.unfinished.copies) == 0
 }
 
-// DropOutdatedFrame reports whether it has dropped a broadcast or a dated unicast that arrives now.
-func (f *Forwarder) DropOutdatedFrame(now fabric.Instant) bool {
-	isOutdated := f.floods.hasPaused(now) || now < f.floods.backlogUntil
-	if isOutdated {
-		f.Drops[node.DropFloodQueue]++
+// DropOutdatedFrame reports whether it has dropped a broadcast or a dated unicast that arrives now with the SendTime sent.
+// The backlog is mostly from the start of the pause, because the senders then steer away.
+func (f *Forwarder) DropOutdatedFrame(now fabric.Instant, sent packet.SendTime) bool {
+	pausedAt := f.floods.pausedAt
+	if f.floods.hasPaused(now) {
+		pausedAt = f.floods.ranAt
+	} else if now >= f.floods.backlogUntil {
+		return false
 	}
-	return isOutdated
+	fabricTime := f.Clock.Read(now)
+	if sent != 0 && sent.IsNear(fabricTime) && !sent.IsNear(fabricTime.Add(pausedAt.Sub(now))) {
+		return false
+	}
+	f.Drops[node.DropFloodQueue]++
+	return true
 }
 
 func (queue *floodQueue) hasPaused(now fabric.Instant) bool {
@@ -63,7 +71,7 @@ func (queue *floodQueue) hasPaused(now fabric.Instant) bool {
 
 // FloodFrame sends a frame from a local rack to each other rack of tenant, now or from a later ContinueFloods.
 func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
-	if f.DropOutdatedFrame(now) {
+	if f.DropOutdatedFrame(now, p.SendTime) {
 		return
 	}
 	f.Counters.Flooded++
@@ -104,7 +112,7 @@ func (f *Forwarder) startFlood(now fabric.Instant, tenant *tenants.Segment, p *p
 func (f *Forwarder) ContinueFloods(now fabric.Instant) fabric.Instant {
 	queue := &f.floods
 	if queue.hasPaused(now) {
-		queue.backlogUntil = now.Add(backlogDuration)
+		queue.pausedAt, queue.backlogUntil = queue.ranAt, now.Add(backlogDuration)
 	}
 	queue.ranAt = now
 	f.tunnelCopies(now, &queue.unfinished, copyBudget)

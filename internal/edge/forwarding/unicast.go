@@ -36,7 +36,7 @@ func (f *Forwarder) getDestinationRack(record *fabric.Address) fabric.RackID {
 
 // ResolveUnicast updates the destination of a tunneled frame. It reports false if it has dropped p, or returned it to the holder of its copy.
 func (f *Forwarder) ResolveUnicast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) bool {
-	if p.SendTime != 0 && f.DropOutdatedFrame(now) {
+	if p.SendTime != 0 && f.DropOutdatedFrame(now, p.SendTime) {
 		return false
 	}
 	f.Observer.ObserveFrame(now, p.Frame)
