@@ -82,3 +82,20 @@ A table is now reduced only if more than an eighth of it is of other racks.
 A streamed address costs a reflector's process about 4 µs, and its loop 2.2, against 0.55 in a copy, which is in hash order. The profile is flat: the table 33%, the store 27%, the collector 12%, system calls 10%.
 Prefetching the entries that an insertion moves, and its slot in the index of IPs, gained nothing in `BenchmarkColdStart`: 1,133 and 1,140 ns without, 1,211 and 1,281 with it (`ablations/insertion-prefetch.patch`).
 About 1.4 reflectors send each new address to the mesh, because a standby one has it from the switch first. A repeat costs only a lookup.
+
+## Results
+
+"After" also has the damping of mesh sessions and the filters that outlast a session, so these rows isolate nothing.
+
+| the empty reflector at a fifth of the speed, 400,000 addresses, three new seeds | before | after |
+|---|---|---|
+| bulk records from the mesh | 969,000; 939,000; 1,109,000 | 400,300 in each |
+| bulk records from its switches | 1,220,000; 976,000; 1,354,000 | 926; 812; 439 |
+| bulk records that it sent to the mesh | 158,000; 178,000; 45,000 | 788; 855; 1,180 |
+| seconds until it served | 10.5; 9.3; 13.4 | 1.0; 1.1; 0.8 |
+| suspended sessions | 165; 187; 180 | 38; 27; 68 |
+
+The cold start of 12 reflectors with 1.6 million addresses in two tenant segments, on 8 cores, did not end in 100 s before. With finer digests alone it did not either. It took 41 s with the delegated offers and the backlog, in one of two runs:
+the other had [a crawling rack process](bugs/cold-start-crawls-after-lost-announcements.md). Three runs then took 23 to 29 s, but switches that reduced their tables failed links during the lab's first checkpoint. The last two runs took 28 and 26 s, without a violation.
+
+A fifth of the target's addresses on 24 reflectors and 16 cores started in 32 s. Its empty reflector served after 1.5 s, and there was no violation.
