@@ -860,3 +860,13 @@
   old: "return batch.generation < generation })"
   new: "return false })"
   test: internal/replication/replica TestFlushAwaitsTheBacklogOfOffers
+- name: feed-with-missed-keys-is-synchronized
+  file: internal/replication/replica/client_requests.go
+  old: "return f.requests.missedCount > 0"
+  new: "return false"
+  test: internal/replication/replica TestFeedWithMissedKeysIsNotSynchronizedAndVerifiesNoPartialTable
+- name: filter-outlives-its-subscription
+  file: internal/replication/replica/server_filters.go
+  old: " || !p.subscriptions.contains(segment.ordinal) {"
+  new: " {"
+  test: internal/replication/replica TestFilterEndsUnlessItsTenantSegmentIsFollowed

@@ -58,7 +58,7 @@ func TestPendingTableKeepsItsMemoryBetweenBatches(t *testing.T) {
 	const minBatchSize, maxBatchSize = 1100, 2000
 	var pending pendingTable
 	buffer, mac, random := make([]fabric.Address, maxBatchSize), fabric.MAC(0), rand.New(rand.NewPCG(1, 2))
-	var storage *pendingChange
+	var previous pendingTable
 	for batchIndex := range 100 {
 		records := buffer[:minBatchSize+random.IntN(maxBatchSize-minBatchSize)]
 		for index := range records {
@@ -67,10 +67,10 @@ func TestPendingTableKeepsItsMemoryBetweenBatches(t *testing.T) {
 			pending.replace(&records[index], 1)
 		}
 		pending.settleRepeats(1, records, false)
-		if batchIndex > 50 && storage != &pending.changes[0] {
-			t.Fatalf("batch %d reallocated the changes", batchIndex)
+		if batchIndex > 50 && (&previous.changes[0] != &pending.changes[0] || &previous.byKey[0] != &pending.byKey[0] || &previous.byVNI[0] != &pending.byVNI[0]) {
+			t.Fatalf("batch %d reallocated changes, byKey or byVNI", batchIndex)
 		}
-		storage = &pending.changes[0]
+		previous = pending
 	}
 }
 
