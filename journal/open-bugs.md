@@ -9,6 +9,9 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 |---|---|---|
 | A rack revives a removed subnet after the loss of every disk | | [no node can tell](switch-record-log.md#what-remains) |
 | A frame outlives its tenant within the error of its date | | [a design limit](dated-unicasts.md#what-remains) |
+| [A delayed ARP request reaches the next tenant](bugs/delayed-arp-request-reaches-next-tenant.md) | `isolation/delayed_arp_request_reaches_next_tenant` | |
+| [A frame that a switch returns late reaches the next tenant](bugs/returned-frame-reaches-next-tenant.md) | `isolation/returned_frame_reaches_next_tenant` | |
+| [A restarted rack process delivers the former tenant's unicasts](bugs/restarted-rack-delivers-to-next-tenant.md) | `isolation/restarted_rack_delivers_to_next_tenant` | |
 
 ## An address can be missing or outdated
 
@@ -29,6 +32,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | [A copy follows its original](bugs/copy-revisits-switch.md) | `TestKnownReversionOfCopyToThePathOfItsOriginal` in `internal/edge` | |
 | [A cut-off ingress drops its copy](bugs/copy-revisits-switch.md) | | no seed is known for the remainder, in which promises 1 and 5 contradict each other |
 | [A starting switch applies an expiry while it is cut off](bugs/final-campaign.md#a-starting-switch-applies-an-expiry-while-it-is-cut-off) | `starting-switch-applies-expiry-while-cut-off` | |
+| [A staggered restart revives an expired rack](bugs/staggered-restart-revives-expired-rack.md) | `core/staggered_restart_revives_expired_rack` | |
 
 ## A wait can be long
 
@@ -37,6 +41,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
 | Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `empty-import-compared-with-recovering-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
+| [A stalled record log hangs a switch's restart](bugs/stalled-record-log-blocks-switch-restart.md) | `storage/stalled_record_log_blocks_switch_restart` | |
 
 ## A deadline can be missed
 
