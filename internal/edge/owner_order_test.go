@@ -135,7 +135,7 @@ func TestOwnerIsIndependentOfOrderAndPath(t *testing.T) {
 			return f
 		}},
 		"fill": {false, func(_, records []wire.Message) *fixture {
-			f := newPartialFixture(config.ImportLocal)
+			f := newFillingFixture()
 			for _, message := range records {
 				f.send(copyAsBulk(message))
 			}

@@ -31,15 +31,18 @@ type fillScans struct {
 // CompleteFill follows the replacement of resolved, whose hosting racks were racks, by the whole table of tenant.
 // It calls onClaim for each new address in this switch's racks.
 func (s *Set) CompleteFill(now fabric.Instant, tenant *Segment, resolved *table.Segment, racks []fabric.RackID, onClaim func(fabric.RackID)) {
-	resolved.VisitLive(func(_ fabric.MAC, rack fabric.RackID) { racks = append(racks, rack) })
-	tenant.TrackRacks(s.links.GetRacks())
+	var resolvedRacks table.RackSet
+	resolved.VisitLive(func(_ fabric.MAC, rack fabric.RackID) { resolvedRacks.Add(rack) })
 	tenant.state, tenant.expired.version = node.SegmentComplete, 0
-	tenant.hosting = &hostingIndex{scan: &fillScan{racks: racks}}
+	tenant.hosting = &hostingIndex{scan: &fillScan{racks: append(racks, resolvedRacks.List()...)}}
 	liveCount := s.liveCount + tenant.CountLive() - resolved.CountLive()
-	for _, record := range tenant.AppendTracked(nil) {
-		if known, _ := resolved.GetLocation(record.MAC); known == fabric.NoRack && !record.IsWithdrawn() {
-			s.countLocation(now, tenant, record.Key, fabric.NoRack, record.Rack)
-			onClaim(record.Rack)
+	// The whole table has every record of resolved, and usually no other in this switch's racks.
+	if tenant.CountTracked() > resolved.CountTracked() {
+		for _, record := range tenant.AppendTracked(nil) {
+			if known, _ := resolved.GetLocation(record.MAC); known == fabric.NoRack && !record.IsWithdrawn() {
+				s.countLocation(now, tenant, record.Key, fabric.NoRack, record.Rack)
+				onClaim(record.Rack)
+			}
 		}
 	}
 	s.liveCount, s.scans.tenants = liveCount, append(s.scans.tenants, tenant)

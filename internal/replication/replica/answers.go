@@ -49,6 +49,8 @@ type transfer struct {
 	hasRefined bool
 	// ranges replaces difference in a rangeTransfer or lastRangeTransfer.
 	ranges []table.Difference
+	// builder is set while the records of a partial answer are copied.
+	builder *table.SubsetBuilder
 }
 
 type transferKind uint8

@@ -35,14 +35,6 @@ func (left *leftTables) deleteFunc(shouldDelete func(*leftTable) bool) {
 	left.tables = slices.DeleteFunc(left.tables, shouldDelete)
 }
 
-// mergeTable merges every record of source into target.
-func mergeTable(target, source *table.Segment) {
-	for record := range source.All() {
-		target.Merge(record)
-	}
-	mergeBindings(target, source)
-}
-
 func mergeBindings(target, source *table.Segment) {
 	for _, binding := range source.Bindings.List() {
 		target.MergeBinding(&binding)

@@ -127,27 +127,43 @@ func (f *Feed) qualifyRequest(vni fabric.VNI, kind requestKind) requestScope {
 
 // listKeys returns the keys that are resolved or pending, and the IPs of the bindings.
 func (imported *Import) listKeys() wire.Keys {
-	partial := imported.partial
-	keys := wire.Keys{VNI: imported.VNI(), MACs: slices.AppendSeq(slices.Collect(maps.Keys(partial.absent)), maps.Keys(partial.removed))}
-	slices.Sort(keys.MACs)
-	keys.MACs = slices.Grow(keys.MACs, imported.CountRecords())
+	macs := make([]fabric.MAC, 0, imported.CountRecords())
 	for record := range imported.All() {
-		keys.MACs = append(keys.MACs, record.MAC)
+		macs = append(macs, record.MAC)
 	}
-	for ip, isResolved := range partial.ips {
+	return wire.Keys{VNI: imported.VNI(), MACs: imported.partial.listMACs(macs), IPs: imported.listIPs()}
+}
+
+// listMACs returns stored, which the table has, among the resolved and pending MACs that it lacks.
+func (partial *partialTable) listMACs(stored []fabric.MAC) []fabric.MAC {
+	macs := slices.AppendSeq(slices.Collect(maps.Keys(partial.absent)), maps.Keys(partial.removed))
+	slices.Sort(macs)
+	macs = append(macs, stored...)
+	for _, l := range partial.listPending() {
+		if !l.key.isIP() {
+			macs = append(macs, l.key.mac)
+		}
+	}
+	return macs
+}
+
+// listIPs returns the IPs of listKeys in ascending order.
+func (imported *Import) listIPs() (ips []fabric.IP) {
+	for ip, isResolved := range imported.partial.ips {
 		if isResolved {
-			keys.IPs = append(keys.IPs, ip)
+			ips = append(ips, ip)
 		}
 	}
 	for _, binding := range imported.Bindings.List() {
-		keys.IPs = append(keys.IPs, binding.IP)
+		ips = append(ips, binding.IP)
 	}
-	for _, l := range partial.listPending() {
-		l.key.appendTo(&keys)
+	for _, l := range imported.partial.listPending() {
+		if l.key.isIP() {
+			ips = append(ips, l.key.ip)
+		}
 	}
-	slices.SortFunc(keys.IPs, func(left, right fabric.IP) int { return bytes.Compare(left[:], right[:]) })
-	keys.IPs = slices.Compact(keys.IPs)
-	return keys
+	slices.SortFunc(ips, func(left, right fabric.IP) int { return bytes.Compare(left[:], right[:]) })
+	return slices.Compact(ips)
 }
 
 // receiveHostingRacks makes the import partial, unless its fill has overtaken the request.
@@ -265,9 +281,9 @@ func (c *Client) startFills() {
 	}
 }
 
-// commitFill replaces the partial table by the staged one, after it has merged each into the other.
+// commitFill replaces the partial table by the staged one, after it has merged each into the other. Nearly all
+// of its records are equal in both, and need no merge.
 func (c *Client) commitFill(now fabric.Instant, imported *Import, st *staging) {
-	keys := imported.listKeys()
 	for _, l := range imported.partial.pending {
 		if l.hasRecord() {
 			if _, isApplied := st.table.Merge(&l.record); isApplied {
@@ -275,19 +291,25 @@ func (c *Client) commitFill(now fabric.Instant, imported *Import, st *staging) {
 			}
 		}
 	}
-	for _, mac := range keys.MACs {
-		if record, isKnown := st.table.Get(mac); isKnown {
-			c.host.MergeAddress(now, imported, &record, true)
-		}
+	var ips []fabric.IP
+	if st.table.Bindings != nil {
+		ips = imported.listIPs()
 	}
-	for _, ip := range keys.IPs {
+	differing := imported.ListDiffering(&st.table)
+	for _, record := range st.table.AppendRecords(nil, imported.partial.listMACs(differing)) {
+		c.host.MergeAddress(now, imported, &record, true)
+	}
+	for _, ip := range ips {
 		if binding, isBound := st.table.Bindings.Get(ip); isBound {
 			c.host.MergeBinding(now, imported, &binding, true)
 		}
 	}
 	c.replaceHiddenAddresses(now, imported)
 	digest, resolved := st.table.GetRootDigest(), imported.Segment
-	mergeTable(&st.table, &resolved)
+	for _, record := range resolved.AppendRecords(nil, differing) {
+		st.table.Merge(&record)
+	}
+	mergeBindings(&st.table, &resolved)
 	if st.table.GetRootDigest() != digest {
 		st.equal = 0
 	}

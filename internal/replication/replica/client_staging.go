@@ -25,10 +25,27 @@ type staging struct {
 	contributedAt fabric.Timestamp
 	// reportedAt is when the old records that the answers lack were sent as unverified records, or zero.
 	reportedAt fabric.Instant
+	// isTracked means that table.TrackRacks has been called.
+	isTracked bool
+}
+
+// resetStaging gives imported an empty copy. That of a fill indexes the switch's racks as it grows, so that its commit scans no large table.
+func (c *Client) resetStaging(imported *Import) {
+	imported.staging = &staging{table: table.NewSegment(imported.VNI()), isTracked: c.isFilling(imported)}
+	if imported.staging.isTracked {
+		imported.staging.table.TrackRacks(c.config.Racks)
+	}
+}
+
+// TrackRacks is table.Segment.TrackRacks for the table and for its fill. racks is ClientConfig.Racks.
+func (imported *Import) TrackRacks(racks *table.RackSet) {
+	if imported.Segment.TrackRacks(racks); imported.staging != nil && imported.staging.isTracked {
+		imported.staging.table.TrackRacks(racks)
+	}
 }
 
 func (c *Client) startStaging(imported *Import) {
-	imported.staging = &staging{table: table.NewSegment(imported.VNI())}
+	c.resetStaging(imported)
 	imported.stagedIndex, c.staged, c.changed = int32(len(c.staged)), append(c.staged, imported), append(c.changed, imported)
 }
 
@@ -55,7 +72,8 @@ func (c *Client) discardStaged(f *Feed) {
 }
 
 func (c *Client) restartStaging(imported *Import) {
-	imported.staging, c.isReviewDue = &staging{table: table.NewSegment(imported.VNI())}, true
+	c.resetStaging(imported)
+	c.isReviewDue = true
 	for _, f := range c.feeds {
 		if f.pulls[imported.VNI()].sent == joinRequest {
 			f.repeatPull(imported.VNI())

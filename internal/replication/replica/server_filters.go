@@ -191,10 +191,10 @@ func (partial *partialSession) resetFilter(vni fabric.VNI) {
 	partial.peer.stream.recordFilter(vni, true)
 }
 
-// addToFilter follows a request for keys, or its answer found. It deletes an oversized filter.
+// addToFilter follows a request for keys, or its answer found.
 func (partial *partialSession) addToFilter(keys *wire.Keys, found *foundRecords) {
-	vni, filter := keys.VNI, partial.filters.Get(keys.VNI)
-	if filter == nil {
+	vni := keys.VNI
+	if partial.filters.Get(vni) == nil {
 		return
 	}
 	hashes := make([]keyHash, 0, len(keys.MACs)+len(keys.IPs)+2*(len(found.addresses)+len(found.owners)))
@@ -206,12 +206,23 @@ func (partial *partialSession) addToFilter(keys *wire.Keys, found *foundRecords)
 	}
 	for _, records := range [...][]fabric.Address{found.addresses, found.owners} {
 		for index := range records {
-			// A guest that sends to this MAC may have it as the owner of that IP.
-			hashes = append(hashes, hashMACKey(vni, records[index].MAC), hashIPKey(vni, records[index].IP))
+			hashes = appendRecordKeys(hashes, vni, records[index].MAC, records[index].IP)
 		}
 	}
-	if partial.addKeys(filter, hashes); filter.keys.count > maxFilterSize {
-		partial.deleteFilter(vni)
+	partial.addHashesToFilter(vni, hashes)
+}
+
+// appendRecordKeys includes ip, because a guest that sends to mac may have it as the owner of that.
+func appendRecordKeys(hashes []keyHash, vni fabric.VNI, mac fabric.MAC, ip fabric.IPv4) []keyHash {
+	return append(hashes, hashMACKey(vni, mac), hashIPKey(vni, ip))
+}
+
+// addHashesToFilter does nothing without a filter of vni, and deletes an oversized one.
+func (partial *partialSession) addHashesToFilter(vni fabric.VNI, hashes []keyHash) {
+	if filter := partial.filters.Get(vni); filter != nil {
+		if partial.addKeys(filter, hashes); filter.keys.count > maxFilterSize {
+			partial.deleteFilter(vni)
+		}
 	}
 }
 

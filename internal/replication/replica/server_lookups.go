@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -74,17 +75,20 @@ func (partial *partialSession) handleLookupMessage(message wire.Message) (isHand
 	return true, nil
 }
 
-func (partial *partialSession) addSelection(part *wire.Selection) error {
+func (partial *partialSession) getOrCreateSelection(vni fabric.VNI) *wire.Selection {
 	if partial.selections == nil {
 		partial.selections = map[fabric.VNI]*wire.Selection{}
 	}
-	selection := partial.selections[part.VNI]
-	if selection == nil {
-		selection = &wire.Selection{Keys: wire.Keys{VNI: part.VNI}}
-		partial.selections[part.VNI] = selection
+	if partial.selections[vni] == nil {
+		partial.selections[vni] = &wire.Selection{Keys: wire.Keys{VNI: vni}}
 		// The selection lists the keys of the earlier lookups, and the filter collects those of the later ones.
-		partial.resetFilter(part.VNI)
+		partial.resetFilter(vni)
 	}
+	return partial.selections[vni]
+}
+
+func (partial *partialSession) addSelection(part *wire.Selection) error {
+	selection := partial.getOrCreateSelection(part.VNI)
 	partial.addToFilter(&part.Keys, &foundRecords{})
 	selection.MACs, selection.IPs = append(selection.MACs, part.MACs...), append(selection.IPs, part.IPs...)
 	selection.IsFill, selection.IsUrgent = part.IsFill, part.IsUrgent
@@ -174,6 +178,9 @@ func (partial *partialSession) needsPartialAnswer(request *transfer, isJoin bool
 // rackIndexBudget is the number of records that one step adds to the index of the first partial answer. Eight cost as much as one that is sent.
 const rackIndexBudget = 1 << 15
 
+// subsetStepCount steps of a partial answer use up tuning.Parameters.BulkBudget.
+const subsetStepCount = 4
+
 // sendPartialAnswers answers those of the requests at the front of queue that need a partial answer, and returns their cost.
 // If that is zero, one chunk reaches none.
 func (partial *partialSession) sendPartialAnswers(queue *[]transfer) (cost int) {
@@ -186,45 +193,69 @@ func (partial *partialSession) sendPartialAnswers(queue *[]transfer) (cost int) 
 			if segment := partial.peer.server.GetTable(request.vni); segment != nil && !segment.ContinueRackIndex(rackIndexBudget) {
 				return cost + max(chunkSize, rackIndexBudget/8)
 			}
-			cost += partial.sendPartialAnswer(request)
+			stepCost, isSent := partial.continuePartialAnswer(request)
+			if cost += stepCost; !isSent {
+				return cost
+			}
 			copy((*queue)[1:], (*queue)[:index])
 			(*queue)[0], *queue = transfer{}, (*queue)[1:]
 		} else {
+			request.builder = nil
 			index++
 		}
 	}
 	return cost
 }
 
-// sendPartialAnswer sends the whole answer at once. The switch ignores a change that precedes the record of its key.
-func (partial *partialSession) sendPartialAnswer(request *transfer) (cost int) {
+// continuePartialAnswer runs one step of copying the records of request. The last step sends the whole answer, as of that
+// step, because the switch ignores a change that precedes the record of its key.
+func (partial *partialSession) continuePartialAnswer(request *transfer) (cost int, isSent bool) {
 	p := partial.peer
-	s := p.server
-	segment := s.getOrCreate(request.vni)
-	keys := wire.Keys{VNI: request.vni}
-	if selection := partial.selections[request.vni]; selection != nil {
-		keys = selection.Keys
-	} else {
-		partial.resetFilter(request.vni)
+	segment := &p.server.getOrCreate(request.vni).Segment
+	keys := &wire.Keys{VNI: request.vni}
+	// On demand the filter is incomplete from here on. The selection keeps the answer partial if the table shrinks meanwhile.
+	if partial.policy.IsOnDemand || partial.selections[request.vni] != nil {
+		keys = &partial.getOrCreateSelection(request.vni).Keys
+	}
+	if request.builder == nil || !request.builder.HasRacks(&p.Racks) {
+		request.builder = table.NewSubsetBuilder(segment, &p.Racks, keys.MACs, keys.IPs)
+	}
+	var hashes []keyHash
+	subset, cost := request.builder.Continue(segment, max(1, p.parameters.BulkBudget/subsetStepCount), func(mac fabric.MAC, ip fabric.IPv4) {
+		hashes = appendRecordKeys(hashes, request.vni, mac, ip)
+	})
+	if partial.addHashesToFilter(request.vni, hashes); subset == nil {
+		return cost, false
 	}
 	partial.deleteSelection(request.vni)
-	found := findRecords(&segment.Segment, &keys, &p.Racks)
-	selected := Table{Segment: table.BuildSegment(request.vni, found.addresses, found.owners)}
-	for _, record := range found.bindings {
-		selected.MergeBinding(&record)
+	return cost + partial.sendPartialAnswer(request, segment, &Table{Segment: *subset}, keys.IPs), true
+}
+
+// sendPartialAnswer adds the bindings of ips and of the addresses of selected, and sends that table. It returns the cost.
+func (partial *partialSession) sendPartialAnswer(request *transfer, segment *table.Segment, selected *Table, ips []fabric.IP) (cost int) {
+	p := partial.peer
+	s := p.server
+	var found foundRecords
+	found.addBindings(segment, ips, selected.All())
+	for index := range found.owners {
+		selected.Merge(&found.owners[index])
+	}
+	for index := range found.bindings {
+		selected.MergeBinding(&found.bindings[index])
 	}
 	p.stream.flush(false)
 	partial.addToFilter(&wire.Keys{VNI: request.vni}, &found)
 	racks := segment.ListHostingRacks()
 	p.transport.Send(&wire.HostingRacks{VNI: request.vni, Racks: racks})
 	for queue := []transfer{*request}; len(queue) > 0; {
-		addressCount, _ := p.sendChunk(&queue, &s.chunk, func(fabric.VNI) answerSource { return answerSource{segment: &selected} })
+		addressCount, _ := p.sendChunk(&queue, &s.chunk, func(fabric.VNI) answerSource { return answerSource{segment: selected} })
 		s.Counters.BulkRecordsSent += uint64(addressCount)
+		cost += addressCount
 	}
 	if partial.policy.IsOnDemand {
 		s.vacancies.add(request.vni)
 	}
-	return segmentCost + len(keys.MACs) + len(keys.IPs) + len(found.addresses) + len(racks)/segmentCost
+	return cost + segmentCost + len(found.bindings) + len(racks)/segmentCost
 }
 
 // foundRecords is in the order of an answer: each record's key follows from the request or from an earlier record.
@@ -235,31 +266,41 @@ type foundRecords struct {
 	owners []fabric.Address
 }
 
-// findRecords returns the addresses of racks and of keys, the bindings of keys and of all those addresses, and their owners.
-func findRecords(segment *table.Segment, keys *wire.Keys, racks *table.RackSet) (found foundRecords) {
-	addresses := segment.ListSelected(racks, keys.MACs)
+// findRecords returns the addresses of keys, the bindings of keys and of all those addresses, and their owners.
+func findRecords(segment *table.Segment, keys *wire.Keys) (found foundRecords) {
+	found.addresses = segment.AppendRecords(make([]fabric.Address, 0, len(keys.MACs)), keys.MACs)
 	for _, ip := range keys.IPs {
-		addresses = segment.AppendOwners(addresses, ip.ToIPv4())
+		found.addresses = segment.AppendOwners(found.addresses, ip.ToIPv4())
 	}
-	found.addresses = addresses
+	found.addBindings(segment, keys.IPs, func(yield func(*fabric.Address) bool) {
+		for index := 0; index < len(found.addresses) && yield(&found.addresses[index]); index++ {
+		}
+	})
+	return found
+}
+
+// addBindings adds the bindings of ips and of addresses, and their owners.
+func (found *foundRecords) addBindings(segment *table.Segment, ips []fabric.IP, addresses iter.Seq[*fabric.Address]) {
 	if segment.Bindings == nil {
-		return found
+		return
 	}
-	ips := slices.Clone(keys.IPs)
-	for index := range addresses {
-		ips = append(append(ips, addresses[index].IP.ToIP()), segment.Bindings.ListByMAC(addresses[index].MAC)...)
+	addBinding := func(ip fabric.IP) {
+		if binding, isBound := segment.Bindings.Get(ip); isBound {
+			found.bindings = append(found.bindings, binding)
+			if owner, isKnown := segment.Get(binding.MAC); isKnown {
+				found.owners = append(found.owners, owner)
+			}
+		}
 	}
 	for _, ip := range ips {
-		binding, isBound := segment.Bindings.Get(ip)
-		if !isBound {
-			continue
-		}
-		found.bindings = append(found.bindings, binding)
-		if owner, isKnown := segment.Get(binding.MAC); isKnown {
-			found.owners = append(found.owners, owner)
+		addBinding(ip)
+	}
+	for address := range addresses {
+		addBinding(address.IP.ToIP())
+		for _, ip := range segment.Bindings.ListByMAC(address.MAC) {
+			addBinding(ip)
 		}
 	}
-	return found
 }
 
 // answerLookup answers from the table as it is, ahead of the unsent changes. The switch knows from the last Readiness what that covers.
@@ -270,7 +311,7 @@ func (partial *partialSession) answerLookup(keys *wire.Keys) {
 	p.stream.stateWatermark()
 	var found foundRecords
 	if segment := s.GetTable(keys.VNI); segment != nil {
-		found = findRecords(segment, keys, &table.RackSet{})
+		found = findRecords(segment, keys)
 	}
 	partial.addToFilter(keys, &found)
 	for _, batch := range [...]changeBatch{

@@ -9,6 +9,94 @@ import (
 	"bilvane.example/evpn/internal/replication/table"
 )
 
+// partialAnswerFixture has one switch that imports on demand, and whose partial answer takes many steps.
+type partialAnswerFixture struct {
+	*fanOutFixture
+	recordingSession
+	// received holds the answer, and the later changes.
+	received     table.Segment
+	isPartial    bool
+	answerDigest uint64
+}
+
+const partialRackCount = 8
+
+func newPartialAnswerFixture(t *testing.T) *partialAnswerFixture {
+	f := &partialAnswerFixture{fanOutFixture: newFanOutFixture(1), received: table.NewSegment(filteredVNI)}
+	f.server.config.Parameters.BulkBudget, f.peer = 64, f.sessions[0].peer
+	for index := range 3000 {
+		f.addAddress(filteredVNI, fabric.RackID(1+index%partialRackCount))
+	}
+	f.server.GetTable(filteredVNI).ListHostingRacks()
+	f.peer.OpenSession(f)
+	f.deliver(t, &f.recordingSession, &wire.LookupPolicy{Threshold: 100, IsOnDemand: true}, &wire.Introduction{Incarnation: 1})
+	f.peer.SetRacks(1)
+	return f
+}
+
+// Send ignores the changes that precede the answer, as a switch does for an unresolved key.
+func (f *partialAnswerFixture) Send(message wire.Message) {
+	switch message := message.(type) {
+	case *wire.HostingRacks:
+		f.isPartial = true
+	case *wire.Addresses:
+		for index := 0; (message.IsBulk || f.answerDigest != 0) && index < len(message.Records); index++ {
+			f.received.Merge(&message.Records[index])
+		}
+	case *wire.SegmentsComplete:
+		f.answerDigest = message.Segments[0].Digest
+	}
+}
+
+func TestPartialAnswerHasTheChangesBetweenItsSteps(t *testing.T) {
+	for _, finalRack := range []fabric.RackID{1, 2} {
+		f := newPartialAnswerFixture(t)
+		selection := &wire.Selection{Keys: wire.Keys{VNI: filteredVNI}}
+		for _, record := range f.records[:200] {
+			selection.MACs = append(selection.MACs, record.MAC)
+		}
+		f.deliver(t, &f.recordingSession, selection, newRepairRequest())
+		stepCount := 0
+		for ; f.peer.HasRequests(); stepCount++ {
+			if f.moveAddress(partialRackCount); stepCount == 10 {
+				f.peer.SetRacks(finalRack)
+			}
+			f.peer.SendChanges(f.now, false, false)
+			f.peer.SendAnswers()
+		}
+		expected := slices.DeleteFunc(listAddresses(f.server.GetTable(filteredVNI), func(*fabric.Address) bool { return true }), func(record fabric.Address) bool {
+			return record.Rack != finalRack && !slices.Contains(selection.MACs, record.MAC)
+		})
+		if actual := listAddresses(&f.received, func(*fabric.Address) bool { return true }); stepCount <= 10 || !slices.Equal(actual, expected) || f.answerDigest != f.received.GetRootDigest() {
+			t.Fatalf("the answer for rack %d has %d records after %d steps, expected %d and their digest after more than 10", finalRack, len(actual), stepCount, len(expected))
+		}
+		// The filter has every key of the answer.
+		for _, record := range expected {
+			record.Rack, record.Sequence = partialRackCount, record.Sequence+1
+			f.server.MergeAddress(f.now, &record)
+			if f.peer.SendChanges(f.now, false, false); !f.received.ContainsFunc(func(actual *fabric.Address) bool { return *actual == record }) {
+				t.Fatalf("the switch was not sent %v", record)
+			}
+		}
+	}
+}
+
+// A whole answer would leave the switch with a filter that it does not know of.
+func TestAnswerStaysPartialIfTheTableShrinksBetweenItsSteps(t *testing.T) {
+	f := newPartialAnswerFixture(t)
+	f.deliver(t, &f.recordingSession, newRepairRequest())
+	if f.peer.SendAnswers(); !f.peer.HasRequests() {
+		t.Fatal("the answer took one step, expected more")
+	}
+	f.server.GetTable(filteredVNI).DeleteFunc(func(record *fabric.Address, _ bool) bool { return record.MAC >= f.records[2*partialRackCount].MAC })
+	for f.peer.HasRequests() {
+		f.peer.SendAnswers()
+	}
+	if !f.isPartial || f.received.CountRecords() != 2 {
+		t.Errorf("the answer has %d records with isPartial %t, expected the 2 of rack 1", f.received.CountRecords(), f.isPartial)
+	}
+}
+
 // BenchmarkPartialAnswer compares the partial tables of 48 switches with the largest tenant segment of the target, each in turn. A switch has the
 // addresses of 6 of 288 racks, of which a few have moved away.
 func BenchmarkPartialAnswer(b *testing.B) {

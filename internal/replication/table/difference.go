@@ -105,6 +105,20 @@ func (s *Segment) AppendRange(records []fabric.Address, first, last fabric.MAC) 
 	return records
 }
 
+// ListDiffering returns, in the order of the table, the MACs of the records of s that other lacks or has in another version.
+func (s *Segment) ListDiffering(other *Segment) (macs []fabric.MAC) {
+	for _, b := range s.buckets {
+		for position := range b.entries {
+			other.prefetchBatch(position, len(b.entries), func(index int) uint64 { return b.entries[index].getHash() })
+			e := &b.entries[position]
+			if found, index, isFound := other.search(e.getHash()); !isFound || other.computeDigest(&found.entries[index]) != s.computeDigest(e) {
+				macs = append(macs, e.getMAC())
+			}
+		}
+	}
+	return macs
+}
+
 // getPartShift returns the log2 of the width of the range that one of peerDigests describes.
 func (d *Difference) getPartShift() int {
 	return hashBits - int(d.scope.Depth) - bits.TrailingZeros(uint(max(len(d.peerDigests), 1)))

@@ -38,20 +38,6 @@ func (l *Loader) Finish() []Segment {
 	return segments
 }
 
-// BuildSegment returns the table of lists, whose records of one key are equal. It is several times as fast as their merges.
-func BuildSegment(vni fabric.VNI, lists ...[]fabric.Address) Segment {
-	loader := Loader{vni: vni}
-	for _, records := range lists {
-		loader.pending = slices.Grow(loader.pending, len(records))
-		for index := range records {
-			loader.Add(&records[index])
-		}
-	}
-	s := Segment{vni: vni, revisions: loader.revisions}
-	s.fillBuckets(slices.Compact(loader.sortPending()))
-	return s
-}
-
 func (l *Loader) buildSegment() {
 	if len(l.pending) > 0 {
 		s := Segment{vni: l.vni, revisions: l.revisions}

@@ -70,3 +70,37 @@ func TestUnorderedRecordsDoNotEnlargeTheDirectory(t *testing.T) {
 		t.Errorf("%d records have %d buckets, expected at most %d", len(records), count, limit)
 	}
 }
+
+func TestLargeSplitSharesItsArraysOnlyForAWhile(t *testing.T) {
+	const splitCount, bucketCount = maxMeanBucketSize<<maxEagerBits + 1, 2 << maxEagerBits
+	records, segment := generateDistinctRecords(splitCount+bucketCount), NewSegment(testVNI)
+	countSharedArrays := func() (count int) {
+		for index := 0; index < len(segment.buckets); index += 2 {
+			low, high := segment.buckets[index].entries, segment.buckets[index+1].entries
+			if len(low) > 0 && len(high) > 0 && uintptr(unsafe.Pointer(&high[0]))-uintptr(unsafe.Pointer(&low[0])) == uintptr(cap(low))*unsafe.Sizeof(entry{}) {
+				count++
+			}
+		}
+		return count
+	}
+	for index := range splitCount {
+		segment.Merge(&records[index])
+	}
+	if count := countSharedArrays(); count != bucketCount/2 {
+		t.Fatalf("%d arrays are shared after the split, expected %d", count, bucketCount/2)
+	}
+	shared := slices.Clone(segment.buckets)
+	for index := range bucketCount {
+		segment.Merge(&records[splitCount+index])
+	}
+	for index, b := range segment.buckets {
+		if &b.entries[0] == &shared[index].entries[0] {
+			t.Fatalf("bucket %d still has its shared array", index)
+		}
+	}
+	for _, expected := range records {
+		if actual, _ := segment.Get(expected.MAC); actual != expected {
+			t.Fatalf("the table has %v, expected %v", actual, expected)
+		}
+	}
+}

@@ -61,6 +61,17 @@ func (s *Segment) prefetchBatch(index, count int, getHash func(index int) uint64
 	prefetcher.Flush()
 }
 
+// AppendRecords appends the record of each of macs that has one.
+func (s *Segment) AppendRecords(records []fabric.Address, macs []fabric.MAC) []fabric.Address {
+	for position, mac := range macs {
+		s.prefetchBatch(position, len(macs), func(index int) uint64 { return hashMAC(macs[index]) })
+		if record, isFound := s.Get(mac); isFound {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
 // prefetchRadius is in entries. The error of estimateIndex has a standard deviation of 3 to 4.
 const prefetchRadius = 6
 

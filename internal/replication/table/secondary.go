@@ -100,22 +100,6 @@ func (s *Segment) AppendAtRack(records []fabric.Address, rack fabric.RackID) []f
 	return s.appendHashes(records, indexed.hashes)
 }
 
-// ListSelected returns the records of racks, tombstones included, and then the other records of macs.
-func (s *Segment) ListSelected(racks *RackSet, macs []fabric.MAC) []fabric.Address {
-	records := make([]fabric.Address, 0, len(macs))
-	for _, rack := range racks.List() {
-		records = s.AppendAtRack(records, rack)
-	}
-	for position, mac := range macs {
-		s.prefetchBatch(position, len(macs), func(index int) uint64 { return hashMAC(macs[index]) })
-		if b, index, isFound := s.search(hashMAC(mac)); isFound && !racks.Contains(fabric.RackID(b.entries[index].location&rackMask)) {
-			records = append(records, fabric.Address{})
-			s.unpack(&b.entries[index], &records[len(records)-1])
-		}
-	}
-	return records
-}
-
 // FindLiveAtRack returns one of the live records of rack.
 func (s *Segment) FindLiveAtRack(rack fabric.RackID) (record fabric.Address, isFound bool) {
 	indexed := s.getRackIndex().racks.Get(rack)

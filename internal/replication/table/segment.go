@@ -173,6 +173,9 @@ func (s *Segment) insert(b *bucket, index int, packed entry) {
 	s.indexIP(&packed)
 	if int(s.count) > maxMeanBucketSize<<s.bits || size >= maxBucketSize && s.bits < maxEagerBits {
 		s.split()
+	} else if index := int(s.count) - maxMeanBucketSize<<s.bits/2 - 2; s.bits > maxEagerBits && index >= 0 && index < len(s.buckets) {
+		// Each insertion after a split copies one bucket, so that no array stays for half of its entries.
+		s.buckets[index].entries = copyEntries(s.buckets[index].entries, len(s.buckets[index].entries))
 	}
 }
 
@@ -181,6 +184,7 @@ func copyEntries(entries []entry, capacity int) []entry {
 	return append(slices.Grow([]entry(nil), capacity), entries...)
 }
 
+// split doubles the directory. Beyond maxEagerBits the halves of a bucket share its array, because the copies would take 20 ms.
 func (s *Segment) split() {
 	previous := s.buckets
 	s.bits++
@@ -190,9 +194,11 @@ func (s *Segment) split() {
 		for ; boundary < len(b.entries) && s.getBucketIndex(b.entries[boundary].getHash()) == 2*index; boundary++ {
 			lowDigest += s.computeDigest(&b.entries[boundary])
 		}
-		low, high := b.entries[:boundary], b.entries[boundary:]
-		s.buckets[2*index] = bucket{copyEntries(low, len(low)), lowDigest}
-		s.buckets[2*index+1] = bucket{copyEntries(high, len(high)), b.digest - lowDigest}
+		low, high := b.entries[:boundary:boundary], b.entries[boundary:]
+		if s.bits <= maxEagerBits {
+			low, high = copyEntries(low, len(low)), copyEntries(high, len(high))
+		}
+		s.buckets[2*index], s.buckets[2*index+1] = bucket{low, lowDigest}, bucket{high, b.digest - lowDigest}
 	}
 }
 
