@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"bilvane.example/evpn/api"
@@ -88,16 +88,54 @@ func (headroom gcHeadroom) computePercent(liveBytes, scannedBytes uint64) int {
 // runtime would keep it until the next collection, which an idle node starts two minutes later.
 // Collections arm a one-shot timer, so an idle node has none.
 func releaseMemoryAfterGrowth() {
-	var retainedAfterRelease atomic.Uint64
-	timer := time.AfterFunc(releaseDelay+rand.N(releaseJitter), func() {
-		debug.FreeOSMemory()
-		retainedAfterRelease.Store(getRetainedBytes())
-	})
-	notifyAfterEachCollection(func() {
-		if getRetainedBytes() > retainedAfterRelease.Load()+releaseThreshold {
-			timer.Reset(releaseDelay + rand.N(releaseJitter))
-		}
-	})
+	releaser := newMemoryReleaser(readMemoryUsage, debug.FreeOSMemory)
+	notifyAfterEachCollection(releaser.armTimer)
+}
+
+// memoryUsage has the bytes that the process holds, and the bytes of all allocations since its start.
+type memoryUsage struct{ retainedBytes, allocatedBytes uint64 }
+
+// memoryReleaser calls release once the process has grown by releaseThreshold, and then allocates less than that during one timer.
+// A release is a whole collection, and a node under load would fault the same pages in again (journal/reflector-at-the-target.md).
+type memoryReleaser struct {
+	readUsage func() memoryUsage
+	release   func()
+	timer     *time.Timer
+	// mutex keeps the collection of a release from arming timer.
+	mutex                  sync.Mutex
+	afterRelease, atArming memoryUsage
+}
+
+func newMemoryReleaser(readUsage func() memoryUsage, release func()) *memoryReleaser {
+	releaser := &memoryReleaser{readUsage: readUsage, release: release, atArming: readUsage()}
+	releaser.mutex.Lock()
+	defer releaser.mutex.Unlock()
+	releaser.timer = time.AfterFunc(drawReleaseDelay(), releaser.handleTimeout)
+	return releaser
+}
+
+func drawReleaseDelay() time.Duration { return releaseDelay + rand.N(releaseJitter) }
+
+// armTimer does nothing unless the process has grown since the last release.
+func (releaser *memoryReleaser) armTimer() {
+	releaser.mutex.Lock()
+	defer releaser.mutex.Unlock()
+	if usage := releaser.readUsage(); usage.retainedBytes > releaser.afterRelease.retainedBytes+releaseThreshold {
+		releaser.atArming = usage
+		releaser.timer.Reset(drawReleaseDelay())
+	}
+}
+
+func (releaser *memoryReleaser) handleTimeout() {
+	releaser.mutex.Lock()
+	defer releaser.mutex.Unlock()
+	if usage := releaser.readUsage(); usage.allocatedBytes > releaser.atArming.allocatedBytes+releaseThreshold {
+		releaser.atArming = usage
+		releaser.timer.Reset(drawReleaseDelay())
+		return
+	}
+	releaser.release()
+	releaser.afterRelease = releaser.readUsage()
 }
 
 func notifyAfterEachCollection(notify func()) {
@@ -108,8 +146,8 @@ func notifyAfterEachCollection(notify func()) {
 	}, notify)
 }
 
-func getRetainedBytes() uint64 {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+func readMemoryUsage() memoryUsage {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() - samples[1].Value.Uint64()
+	return memoryUsage{retainedBytes: samples[0].Value.Uint64() - samples[1].Value.Uint64(), allocatedBytes: samples[2].Value.Uint64()}
 }

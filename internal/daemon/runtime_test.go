@@ -1,6 +1,11 @@
 package daemon
 
-import "testing"
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestSwitchGCPercentKeepsTheHeadroomWithinItsBounds(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: defaultGCPercent, 1 << 20: defaultGCPercent, 8 << 20: 25, 1 << 30: 10} {
@@ -11,4 +16,31 @@ func TestSwitchGCPercentKeepsTheHeadroomWithinItsBounds(t *testing.T) {
 	if actual := switchHeadroom.computePercent(100<<20, 60<<20); actual != 30 {
 		t.Errorf("with 60%% of the heap to scan the percentage is %d, expected 30", actual)
 	}
+}
+
+func TestMemoryIsReleasedOnceAfterTheAllocationsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var garbageBytes, allocatedBytes, releaseCount atomic.Uint64
+		releaser := newMemoryReleaser(func() memoryUsage { return memoryUsage{garbageBytes.Load(), allocatedBytes.Load()} }, func() {
+			garbageBytes.Store(0)
+			releaseCount.Add(1)
+		})
+		for step := range 600 {
+			garbageBytes.Add(releaseThreshold / 4)
+			allocatedBytes.Add(releaseThreshold / 4)
+			if time.Sleep(releaseDelay / 10); step%200 == 0 {
+				releaser.armTimer()
+			}
+		}
+		if count := releaseCount.Load(); count != 0 {
+			t.Errorf("%d releases under load, expected none", count)
+		}
+		for range 2 {
+			time.Sleep(2 * (releaseDelay + releaseJitter))
+			if count := releaseCount.Load(); count != 1 {
+				t.Errorf("%d releases after the load, expected 1", count)
+			}
+			releaser.armTimer()
+		}
+	})
 }
