@@ -79,7 +79,7 @@ func NewLauncher() *Launcher {
 
 // Start runs the program at path with arguments, with its output appended to logPath. The child gets its own process group,
 // so that Ctrl-C reaches only the lab. With a niceIncrement other than zero, it runs under SCHED_BATCH.
-func (starter *Launcher) Start(path string, arguments, environment []string, niceIncrement int, logPath string, onCrash func(*Process)) (*Process, error) {
+func (starter *Launcher) Start(path string, arguments []string, niceIncrement int, logPath string, onCrash func(*Process)) (*Process, error) {
 	input, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func (starter *Launcher) Start(path string, arguments, environment []string, nic
 		setBatchScheduling(niceIncrement != 0)
 		var err error
 		child.PID, err = syscall.ForkExec(path, arguments, &syscall.ProcAttr{
-			Env: append(os.Environ(), environment...), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()},
+			Env: os.Environ(), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()},
 			Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 		})
 		result <- err

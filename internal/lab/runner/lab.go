@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -260,12 +259,7 @@ func (instance *lab) startNode(id topology.NodeID) error {
 	if node.Role == scenario.RoleSwitch {
 		niceIncrement = instance.switchNiceIncrement
 	}
-	var environment []string
-	if node.Role == scenario.RoleReflector && os.Getenv("GOMAXPROCS") == "" {
-		// Each reflector would otherwise spin and collect garbage on every core of the shared host.
-		environment = []string{fmt.Sprint("GOMAXPROCS=", max(4, runtime.NumCPU()/len(instance.listLocalIDs(instance.Topology.Reflectors))))}
-	}
-	child, err := instance.launcher.Start(cmp.Or(instance.members[id].binaryPath, ownBinaryPath), arguments, environment, niceIncrement, logPath, func(child *machine.Process) {
+	child, err := instance.launcher.Start(cmp.Or(instance.members[id].binaryPath, ownBinaryPath), arguments, niceIncrement, logPath, func(child *machine.Process) {
 		if instance.superviseCrash(id) {
 			return
 		}
