@@ -532,8 +532,8 @@
   test: internal/replication/replica TestRackThatHasLongHadALinkGetsTimeToAnswer
 - name: brief-link-denies
   file: internal/replication/replica/server_racks.go
-  old: "now >= answer.dueAt && isFlushed"
-  new: "isFlushed"
+  old: " && answers.flushedAt >= answer.dueAt"
+  new: ""
   test: internal/replication/replica TestDecisionOnTheUnverifiedRecordsOfASwitch
 - name: rack-denies-a-later-record
   file: internal/replication/replica/server_racks.go

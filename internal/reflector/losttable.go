@@ -52,6 +52,11 @@ func (host replicaHost) ListLinkedRacks() iter.Seq[fabric.RackID] {
 	}
 }
 
+// GetLinkVersion implements replica.ServerHost.
+func (host replicaHost) GetLinkVersion() uint64 {
+	return host.attachments.changeCount + host.topology.ReachableVersion
+}
+
 // IsRackRetired implements replica.ServerHost.
 func (host replicaHost) IsRackRetired(rack fabric.RackID) bool {
 	return host.orphans.isEveryLinkRemoved(rack)

@@ -90,6 +90,8 @@ func (*reflectorHost) ListLinkedRacks() iter.Seq[fabric.RackID] {
 	return slices.Values([]fabric.RackID(nil))
 }
 
+func (*reflectorHost) GetLinkVersion() uint64 { return 0 }
+
 func (*reflectorHost) IsRackRetired(fabric.RackID) bool { return false }
 
 func (*reflectorHost) RecordAddress(fabric.Instant, *table.Segment, *fabric.Address, fabric.RackID, bool) {

@@ -29,6 +29,8 @@ type ServerHost interface {
 	RecordBinding(previous, current *fabric.Binding)
 	// ListLinkedRacks yields the racks that have a working link to a reachable switch.
 	ListLinkedRacks() iter.Seq[fabric.RackID]
+	// GetLinkVersion returns another value whenever ListLinkedRacks may yield other racks.
+	GetLinkVersion() uint64
 	// IsRackRetired reports whether rack has had links, and an operator has removed all.
 	IsRackRetired(rack fabric.RackID) bool
 	// CloseSessions precedes the discarding of a table that is behind the collection watermark.

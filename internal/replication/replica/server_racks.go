@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"iter"
 
 	"bilvane.example/evpn/api/fabric"
@@ -37,52 +38,73 @@ func (p *Peer) receiveRackDenial(now fabric.Instant, message *wire.RackDenial) {
 }
 
 // rackAnswers holds the racks that have had a working link to a reachable switch.
-type rackAnswers map[fabric.RackID]rackAnswer
+type rackAnswers struct {
+	// byRack is nil before the first update. Only get returns a current answeredAt.
+	byRack map[fabric.RackID]rackAnswer
+	// linkVersion is ServerHost.GetLinkVersion at the last update.
+	linkVersion uint64
+	// flushedAt is the last update that has answered for the racks that were due.
+	flushedAt fabric.Instant
+}
 
 type rackAnswer struct {
 	// dueAt is when the rack will have announced every VM, or zero while it has no working link.
 	dueAt fabric.Instant
 	// answeredAt is the latest instant at which the table had every VM of the rack, or zero.
 	answeredAt fabric.Instant
-	// linkedAt is the last update at which the rack had a working link.
+	// linkedAt is the last call of updateLinks at which the rack had a working link.
 	linkedAt fabric.Instant
 }
 
-// update takes the racks that have a working link now. Without isFlushed some switch may still hold their routes.
-func (answers rackAnswers) update(now fabric.Instant, linked iter.Seq[fabric.RackID], isFlushed bool) rackAnswers {
-	if answers == nil {
-		answers = rackAnswers{}
+func (answers *rackAnswers) get(rack fabric.RackID) rackAnswer {
+	answer := answers.byRack[rack]
+	if answer.dueAt != 0 && answers.flushedAt >= answer.dueAt {
+		answer.answeredAt = answers.flushedAt
+	}
+	return answer
+}
+
+// update visits the racks only if some link has changed. Without isFlushed some switch may still hold their routes.
+func (answers *rackAnswers) update(now fabric.Instant, host ServerHost, isFlushed bool) {
+	if version := host.GetLinkVersion(); answers.byRack == nil || version != answers.linkVersion {
+		answers.linkVersion = version
+		answers.updateLinks(now, host.ListLinkedRacks())
+	}
+	if isFlushed && len(answers.byRack) > 0 {
+		answers.flushedAt = now
+	}
+}
+
+// updateLinks takes the racks that have a working link now.
+func (answers *rackAnswers) updateLinks(now fabric.Instant, linked iter.Seq[fabric.RackID]) {
+	if answers.byRack == nil {
+		answers.byRack = map[fabric.RackID]rackAnswer{}
 	}
 	linkedCount := 0
 	for rack := range linked {
-		answer := answers[rack]
-		if answer.dueAt == 0 {
-			answer.dueAt = now.Add(denialTime)
-		} else if now >= answer.dueAt && isFlushed {
-			answer.answeredAt = now
+		answer := answers.byRack[rack]
+		answer.dueAt, answer.linkedAt = cmp.Or(answer.dueAt, now.Add(denialTime)), now
+		answers.byRack[rack], linkedCount = answer, linkedCount+1
+	}
+	if linkedCount == len(answers.byRack) {
+		return
+	}
+	for rack, answer := range answers.byRack {
+		if answer.linkedAt == now {
+			continue
 		}
-		answer.linkedAt = now
-		answers[rack], linkedCount = answer, linkedCount+1
-	}
-	if linkedCount == len(answers) {
-		return answers
-	}
-	for rack, answer := range answers {
-		switch {
-		case answer.linkedAt == now:
-		case answer.answeredAt == 0:
-			delete(answers, rack)
-		default:
-			answers[rack] = rackAnswer{answeredAt: answer.answeredAt}
+		if answeredAt := answers.get(rack).answeredAt; answeredAt == 0 {
+			delete(answers.byRack, rack)
+		} else {
+			answers.byRack[rack] = rackAnswer{answeredAt: answeredAt}
 		}
 	}
-	return answers
 }
 
 // postpone follows a route for an unverified record of rack, which is therefore still announcing.
-func (answers rackAnswers) postpone(now fabric.Instant, rack fabric.RackID) {
-	if answer := answers[rack]; answer.dueAt != 0 {
+func (answers *rackAnswers) postpone(now fabric.Instant, rack fabric.RackID) {
+	if answer := answers.get(rack); answer.dueAt != 0 {
 		answer.dueAt = max(answer.dueAt, now.Add(announcementTime))
-		answers[rack] = answer
+		answers.byRack[rack] = answer
 	}
 }

@@ -123,7 +123,7 @@ func (unverified *unverifiedRecords) remove(known *suspicion) {
 func (unverified *unverifiedRecords) addOwnUnverifiedRecord(record unverifiedRecord) {
 	unverified.add(record, unverified.server.restore.origin, nil)
 	// The racks have not been asked about the records that the table had.
-	unverified.hasOwnRecords, unverified.server.racks = true, nil
+	unverified.hasOwnRecords, unverified.server.racks = true, rackAnswers{}
 }
 
 // judgeUnverifiedRecords answers the switch p, which has missed a collection.
@@ -333,7 +333,7 @@ func (unverified *unverifiedRecords) reviewUnverifiedRecords(now fabric.Instant)
 	// Any source may have the record, or the evidence.
 	isFlushed := s.Tracker.HasFlushedSources()
 	if unverified.reviewedAt = now; unverified.unreviewedCount == 0 {
-		s.racks = s.racks.update(now, s.host.ListLinkedRacks(), isFlushed)
+		s.racks.update(now, s.host, isFlushed)
 		unverified.unreviewedCount, unverified.inquiryCount = len(unverified.queue), maxInquiryCount/(1+len(s.reflectors))
 	}
 	if len(unverified.byKey) == 0 {
@@ -370,7 +370,7 @@ func (unverified *unverifiedRecords) reviewUnverifiedRecords(now fabric.Instant)
 func (unverified *unverifiedRecords) applyDecision(now, returnedAt fabric.Instant, known *suspicion) (isDecided bool) {
 	s := unverified.server
 	record := known.record
-	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
+	segment, rack := s.GetTable(record.getKey().VNI), s.racks.get(record.getRack())
 	relation := record.compareWith(segment)
 	isAnswerable := rack.dueAt != 0 && record.isAnnounced() && !known.origin.IsBackup && !known.isHolderCurrent
 	isAnswered := known.hasReachedAll && now.Sub(known.repeatedAt) >= inquiryTime
@@ -425,6 +425,6 @@ func (unverified *unverifiedRecords) precedesLoss(origin wire.Origin, record unv
 // hasRackDenied reports whether the rack of record has had a link since that was held, and has none now.
 func (unverified *unverifiedRecords) hasRackDenied(record unverifiedRecord, origin wire.Origin) bool {
 	s := unverified.server
-	segment, rack := s.GetTable(record.getKey().VNI), s.racks[record.getRack()]
+	segment, rack := s.GetTable(record.getKey().VNI), s.racks.get(record.getRack())
 	return rack.dueAt == 0 && rack.answeredAt != 0 && record.compareWith(segment) == relationAbsent && isDeniedAt(s.host.ReadClock(rack.answeredAt), record, origin)
 }

@@ -45,6 +45,13 @@ func (f *serverFixture) ListLinkedRacks() iter.Seq[fabric.RackID] {
 	return slices.Values([]fabric.RackID{})
 }
 
+func (f *serverFixture) GetLinkVersion() uint64 {
+	if f.isLinked {
+		return 1
+	}
+	return 0
+}
+
 func (f *serverFixture) CloseSessions(now fabric.Instant) {
 	for _, session := range []*fakeSession{f.client, f.neighbor} {
 		if session.peer.session != nil {
