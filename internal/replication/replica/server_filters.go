@@ -16,7 +16,7 @@ import (
 // maxFilterSize bounds the memory of one filter to about 8 MB.
 const maxFilterSize = 1 << 20
 
-// The bounds of filteredKeys.cells, which takes up to 16 MB.
+// The bounds of filteredKeys.cells, which takes up to 24 MB.
 const minCellCount, maxCellCount = 1 << 6, 1 << 22
 
 // maxRehashedCount bounds the keys that one step moves to larger cells.
@@ -31,13 +31,24 @@ func hashMACKey(vni fabric.VNI, mac fabric.MAC) keyHash {
 
 func hashIPKey(vni fabric.VNI, ip fabric.IPv4) keyHash { return hashMACKey(vni, 1<<48|fabric.MAC(ip)) }
 
-// slotGroups has one bit for all values of Peer.slot with the same remainder.
-type slotGroups uint16
+// slotGroups is a superset of some values of Peer.slot: it has one bit for each value of their last hexadecimal digit, and of the one before.
+type slotGroups struct{ columns, rows uint16 }
 
-func getSlotGroup(slot uint32) slotGroups { return 1 << (slot % 16) }
+func getSlotGroup(slot uint32) slotGroups { return slotGroups{1 << (slot % 16), 1 << (slot / 16 % 16)} }
 
-// getSlots returns one word of a bitSet of all slots of the groups.
-func (groups slotGroups) getSlots() uint64 { return uint64(groups) * 0x0001_0001_0001_0001 }
+func (groups slotGroups) addGroups(other slotGroups) slotGroups {
+	return slotGroups{groups.columns | other.columns, groups.rows | other.rows}
+}
+
+func (groups slotGroups) contains(slot uint32) bool {
+	return groups.addGroups(getSlotGroup(slot)) == groups
+}
+
+// getSlots returns the word at index of a bitSet of all slots of the groups.
+func (groups slotGroups) getSlots(index int) uint64 {
+	rows := uint64(groups.rows >> (4 * index % 16))
+	return uint64(groups.columns) * (rows&1 | rows&2<<15 | rows&4<<30 | rows&8<<45)
+}
 
 // keyHolders describes the filters that have some key of one cell. groups may also have former ones.
 type keyHolders struct {
@@ -58,10 +69,9 @@ func (keys *filteredKeys) getCell(key keyHash) *keyHolders {
 }
 
 func (keys *filteredKeys) add(key keyHash, slot uint32) {
-	if cell := keys.getCell(key); cell.count < math.MaxUint16 {
-		*cell = keyHolders{cell.count + 1, cell.groups | getSlotGroup(slot)}
-	} else {
-		cell.groups |= getSlotGroup(slot)
+	cell := keys.getCell(key)
+	if cell.groups = cell.groups.addGroups(getSlotGroup(slot)); cell.count < math.MaxUint16 {
+		cell.count++
 	}
 	keys.keyCount++
 }
@@ -97,11 +107,11 @@ func (keys *filteredKeys) grow(peers []*Peer) {
 // findGroups returns the groups of the switches whose filters may have record.
 func (keys *filteredKeys) findGroups(record *fabric.Address) slotGroups {
 	if keys.keyCount == 0 {
-		return 0
+		return slotGroups{}
 	}
 	groups := keys.getCell(hashMACKey(record.VNI, record.MAC)).groups
 	if record.IP != 0 {
-		groups |= keys.getCell(hashIPKey(record.VNI, record.IP)).groups
+		groups = groups.addGroups(keys.getCell(hashIPKey(record.VNI, record.IP)).groups)
 	}
 	return groups
 }
@@ -234,5 +244,5 @@ func (partial *partialSession) isFilteredOut(entry *change) bool {
 		return false
 	}
 	filter := partial.filters.Get(entry.address.VNI)
-	return filter != nil && !partial.peer.Racks.Contains(entry.address.Rack) && (entry.filterGroups&getSlotGroup(partial.peer.slot) == 0 || !filter.contains(&entry.address))
+	return filter != nil && !partial.peer.Racks.Contains(entry.address.Rack) && (!entry.filterGroups.contains(partial.peer.slot) || !filter.contains(&entry.address))
 }

@@ -103,13 +103,13 @@ func (x *recipientIndex) markRecipients(log *changeLog) {
 	if slots := x.byRack.Get(entry.address.Rack); slots != nil {
 		local = *slots
 	}
-	recipients, passing := cmp.Or(x.bySegment.Get(entry.getVNI()), &segmentRecipients{}), entry.filterGroups.getSlots()
+	recipients, passing := cmp.Or(x.bySegment.Get(entry.getVNI()), &segmentRecipients{}), entry.filterGroups
 	if entry.passesEveryFilter() {
-		passing = math.MaxUint64
+		passing = slotGroups{math.MaxUint16, math.MaxUint16}
 	}
 	x.selected = x.selected[:0]
 	for word := range x.used {
-		subscribers := recipients.subscribers.getWord(word) & (passing | ^recipients.filtered.getWord(word))
+		subscribers := recipients.subscribers.getWord(word) & (passing.getSlots(word) | ^recipients.filtered.getWord(word))
 		x.selected = append(x.selected, subscribers|local.getWord(word)|x.importsAll.getWord(word))
 	}
 	for slot := range x.selected.listMembers() {

@@ -126,6 +126,19 @@ func TestMarksOmitNoEagerChange(t *testing.T) {
 	}
 }
 
+func TestSlotGroupsOfOneSlotHaveEvery256thSlot(t *testing.T) {
+	const slotCount = 640
+	for added := range uint32(slotCount) {
+		groups := getSlotGroup(added)
+		for slot := range uint32(slotCount) {
+			isInWord, expected := groups.getSlots(int(slot/64))>>(slot%64)&1 != 0, slot%256 == added%256
+			if isInWord != expected || groups.contains(slot) != expected {
+				t.Fatalf("groups of slot %d: getSlots has slot %d: %t, contains: %t, expected %t", added, slot, isInWord, groups.contains(slot), expected)
+			}
+		}
+	}
+}
+
 // BenchmarkFanOut has the sessions of one reflector of scenarios/target.yaml with import on demand, and a fifth of its table.
 // An operation is one move.
 func BenchmarkFanOut(b *testing.B) {
@@ -153,6 +166,14 @@ func BenchmarkFanOut(b *testing.B) {
 		for f.deliver(b, session, &request); session.peer.HasRequests(); {
 			session.peer.SendAnswers()
 		}
+	}
+	// The filters of the target have five times as many keys.
+	for _, session := range f.sessions {
+		keys := wire.Keys{VNI: 1}
+		for range 6000 {
+			keys.MACs = append(keys.MACs, fabric.MAC(1<<40|f.random.Uint64N(1<<40)))
+		}
+		f.deliver(b, session, &wire.Lookup{Keys: keys})
 	}
 	sentCount := 0
 	for index := 1; b.Loop(); index++ {
