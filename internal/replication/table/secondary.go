@@ -13,7 +13,7 @@ type rackIndex struct {
 	racks Index[fabric.RackID, rackRecords]
 	// overgrown holds the racks whose lists are due for a compaction, and vacated those that have lost their last live address.
 	overgrown, vacated []fabric.RackID
-	// hosting caches ListHostingRacks.
+	// hosting is the result of ListHostingRacks, or nil before its first call.
 	hosting []fabric.RackID
 	// builtUntil is the first hash that the index does not cover yet, or hashLimit.
 	builtUntil uint64
@@ -43,8 +43,12 @@ func (index *rackIndex) account(e *entry, sign int32) {
 		return
 	}
 	records.liveCount += int(sign)
-	if records.liveCount == int(max(sign, 0)) {
-		index.hosting = nil
+	if records.liveCount == int(max(sign, 0)) && index.hosting != nil {
+		if position, isListed := slices.BinarySearch(index.hosting, rack); isListed {
+			index.hosting = slices.Delete(index.hosting, position, position+1)
+		} else {
+			index.hosting = slices.Insert(index.hosting, position, rack)
+		}
 	}
 	if records.liveCount == 0 && !records.isVacated {
 		records.isVacated, index.vacated = true, append(index.vacated, rack)
@@ -114,7 +118,7 @@ func (s *Segment) FindLiveAtRack(rack fabric.RackID) (record fabric.Address, isF
 	return fabric.Address{}, false
 }
 
-// ListHostingRacks returns, in ascending order, the racks that have a live address. The caller must not modify the slice.
+// ListHostingRacks returns, in ascending order, the racks that have a live address. The slice is read-only, and valid until the next change.
 func (s *Segment) ListHostingRacks() []fabric.RackID {
 	index := s.getRackIndex()
 	if index.hosting == nil {

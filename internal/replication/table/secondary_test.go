@@ -82,3 +82,19 @@ func TestRackIndexFollowsChangesDuringItsBuild(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkListHostingRacks moves one address of a tenant segment in 12,000 racks before each call.
+func BenchmarkListHostingRacks(b *testing.B) {
+	const addressCount, rackCount = 20_000, 12_000
+	s, random := NewSegment(1), rand.New(rand.NewPCG(1, 2))
+	moveAddress := func(step int) {
+		s.Merge(&fabric.Address{Key: fabric.Key{VNI: 1, MAC: fabric.MAC(step % addressCount)}, Sequence: fabric.Sequence(step), Rack: fabric.RackID(1 + random.IntN(rackCount))})
+	}
+	for step := range addressCount {
+		moveAddress(step)
+	}
+	for step := addressCount; b.Loop(); step++ {
+		moveAddress(step)
+		s.ListHostingRacks()
+	}
+}
