@@ -91,6 +91,7 @@ func (p *Peer) drainBacklog(credit int) (hasTaken bool) {
 	for len(b.batches) > 0 && credit > 0 && s.backlogCost < backlogBudget {
 		batch := &b.batches[0]
 		hasTaken = true
+		s.prefetchOffers(batch.offers)
 		offer := batch.offers[0]
 		batch.offers, b.count, s.backlogCost = batch.offers[1:], b.count-1, s.backlogCost+1
 		switch segment := p.findSegment(offer.VNI); {
@@ -108,6 +109,18 @@ func (p *Peer) drainBacklog(credit int) (hasTaken bool) {
 		}
 	}
 	return hasTaken
+}
+
+// prefetchOffers starts to load what covers reads for two later elements of offers: the slot of one, and the table of the other.
+func (s *Server) prefetchOffers(offers []wire.SegmentDigest) {
+	const distance = 8
+	if len(offers) <= 2*distance {
+		return
+	}
+	s.segments.PrefetchKey(offers[2*distance].VNI)
+	if segment := s.segments.Get(offers[distance].VNI); segment != nil {
+		segment.PrefetchRootDigest()
+	}
 }
 
 func (b *offerBacklog) finishBatch() {

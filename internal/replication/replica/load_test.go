@@ -21,7 +21,8 @@ func BenchmarkEmptyReflector(b *testing.B) {
 	for index := range tables {
 		tables[index] = table.NewSegment(fabric.VNI(1 + index))
 		for range 1 + int(largestCount/math.Pow(float64(1+index), 1.13)) {
-			tables[index].Merge(&fabric.Address{Key: fabric.Key{VNI: fabric.VNI(1 + index), MAC: fabric.MAC(2<<40 | random.Uint64N(1<<40))}, Rack: 1, Sequence: 1})
+			key := fabric.Key{VNI: fabric.VNI(1 + index), MAC: fabric.MAC(2<<40 | random.Uint64N(1<<40))}
+			tables[index].Merge(&fabric.Address{Key: key, IP: fabric.IPv4(random.Uint32()), Rack: 1, Sequence: 1})
 		}
 	}
 	for range b.N {

@@ -94,6 +94,19 @@ func (p *Peer) getOrigin() *Peer {
 	return nil
 }
 
+// ipPrefetchDistance is the number of merges that hide the latency of the memory.
+const ipPrefetchDistance = 8
+
+// prefetchIP precedes the merge of record. likely saves the lookup if it is its tenant segment, and may be nil.
+func (s *Server) prefetchIP(likely *serverSegment, record *fabric.Address) {
+	if likely == nil || likely.VNI() != record.VNI {
+		likely = s.segments.Get(record.VNI)
+	}
+	if likely != nil {
+		likely.PrefetchIP(record.IP)
+	}
+}
+
 func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 	s, isRoute := p.server, !p.isReflector && !message.IsBulk
 	records, serials := p.relays.takeSerials(message)
@@ -105,9 +118,12 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 	var answered pull
 	unknownWatermark := p.getUnknownWatermark(now, !isRoute)
 	for index := 0; index < len(records) && p.session != nil; index++ {
-		if !message.IsBulk {
-			// A copy is in hash order, and needs none.
+		if !answered.isLoad {
+			// A load is in hash order, and appends to its buckets.
 			s.PrefetchBatch(index, len(records), func(index int) fabric.Key { return records[index].Key })
+		}
+		if next := index + ipPrefetchDistance; next < len(records) {
+			s.prefetchIP(segment, &records[next])
 		}
 		record := &records[index]
 		if !p.beginInput(record.Key, !message.IsBulk) || !p.isReflector && !p.session.AdmitAddress(now, record, isRoute) {

@@ -171,6 +171,19 @@ func (index *ipIndex) remove(e *entry) {
 	}
 }
 
+// PrefetchIP starts to load what the merge of a new record with ip writes in the index or its filter.
+func (s *Segment) PrefetchIP(ip fabric.IPv4) {
+	switch index := s.byIP; {
+	case index == nil || ip == 0:
+	case index.shards == nil:
+		word, _ := index.filter.locate(index.hashIP(ip))
+		Prefetch(word)
+	default:
+		shard, slot := index.locate(ip, 0)
+		Prefetch(&shard.slots[shard.getHome(slot)])
+	}
+}
+
 // indexIP follows the change that has stored e.
 func (s *Segment) indexIP(e *entry) {
 	if s.byIP.isOutgrown(int(s.count)) {
