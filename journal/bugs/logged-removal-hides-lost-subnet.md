@@ -8,6 +8,9 @@ Found by a tester (a model).
 
 **Cause:** the VNI's version is that of blue's deletion. The [logged tombstones](../switch-record-log.md) give the switch that same version without red's subnet. `SubnetState.Replaces` accepts an equal version, and `IsMissingFrom` needs a higher one.
 
-The build before the record log passes the script, so this is a regression. Not fixed.
+The build before the record log passes the script, so this is a regression.
 
-**Test:** `test/bugs/networks/logged_removal_hides_lost_subnet.py`.
+**Fix:** a table lacks the rack's subnet at any version, if it has no record of it, routes the VNI nowhere, and has no later subnet record of that VNI. A conflict or a revocation always leaves a record.
+A first version covered only equal versions, and so not a rack that had missed the deletion. Leaving a former network out of the version would make that decrease when records arrive out of order, and a rack would then keep the higher one.
+
+**Tests:** `test/bugs/networks/logged_removal_hides_lost_subnet.py`, `vrf.TestDeletionOfFormerNetworkHidesNoLostSubnet`.

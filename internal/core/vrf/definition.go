@@ -1,6 +1,10 @@
 package vrf
 
-import "bilvane.example/evpn/api/fabric"
+import (
+	"slices"
+
+	"bilvane.example/evpn/api/fabric"
+)
 
 // A rack keeps the records of its ports' subnets. If every reflector loses its disk while every switch restarts, those are the last copies.
 
@@ -42,9 +46,18 @@ func (table *Table) GetDefinition(vni fabric.VNI) (definition Definition, isRout
 	return definition, false
 }
 
-// IsMissingFrom reports whether state is a routed subnet that own, the state of another node, has not had.
-func (state *SubnetState) IsMissingFrom(own *SubnetState) bool {
-	return state.Network != 0 && state.Version > own.Version && (state.Network != own.Network || !IsEqual(state.Subnet, own.Subnet))
+// LacksSubnet reports whether state, of another node, is a routed subnet that the table has not had.
+func (table *Table) LacksSubnet(state *SubnetState) bool {
+	if state.Network == 0 {
+		return false
+	}
+	own := table.GetSubnetState(state.VNI)
+	if state.Version > own.Version {
+		return state.Network != own.Network || !IsEqual(state.Subnet, own.Subnet)
+	}
+	// The deletion of a former network of the VNI raises its version, but says nothing about a later subnet.
+	return own.Network == 0 && table.Get(GetSubnetKey(state.Network, state.VNI)) == nil &&
+		!slices.ContainsFunc(table.subnetsByVNI[state.VNI], func(record *Record) bool { return record.Sequence > state.Version })
 }
 
 // ListRecoverable returns those records of definition, from a rack, that the table lacks. It returns none if they would

@@ -48,3 +48,26 @@ func TestDefinitionsRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionOfFormerNetworkHidesNoLostSubnet(t *testing.T) {
+	const former, present, next, vni = 1, 2, 3, 100
+	for name, testCase := range map[string]struct {
+		version   fabric.Sequence
+		tombstone *Record
+	}{
+		"the rack has had the deletion":      {9, nil},
+		"the rack has missed the deletion":   {6, nil},
+		"the subnet is revoked":              {9, &Record{Key: GetSubnetKey(present, vni), Sequence: 6}},
+		"a later network has had the subnet": {6, &Record{Key: GetSubnetKey(next, vni), Sequence: 8}},
+	} {
+		var table Table
+		table.Merge(&Record{Key: GetSubnetKey(former, vni), Sequence: 5})
+		table.Merge(&Record{Key: GetNetworkKey(former), Sequence: 9})
+		if testCase.tombstone != nil {
+			table.Merge(testCase.tombstone)
+		}
+		if isLost := table.LacksSubnet(&SubnetState{VNI: vni, Version: testCase.version, Network: present, Subnet: &Subnet{}}); isLost != (testCase.tombstone == nil) {
+			t.Errorf("%s: LacksSubnet is %t", name, isLost)
+		}
+	}
+}

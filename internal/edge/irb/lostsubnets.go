@@ -22,7 +22,7 @@ type lostSubnet struct {
 
 // requestLostSubnet asks the rack of l for the definition of reported, if the table lacks that.
 func (r *Router) requestLostSubnet(now fabric.Instant, l *links.Link, reported *vrf.SubnetState, answers []vrf.LinkEntry) []vrf.LinkEntry {
-	if own := r.Networks.GetSubnetState(reported.VNI); !r.HasTable || !l.IsPermitted(reported.VNI) || !reported.IsMissingFrom(&own) {
+	if !r.HasTable || !l.IsPermitted(reported.VNI) || !r.Networks.LacksSubnet(reported) {
 		return answers
 	}
 	// A recent version may still be on its way here.

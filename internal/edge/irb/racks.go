@@ -85,7 +85,7 @@ func (r *Router) compareSubnet(l *links.Link, reported *vrf.SubnetState, answers
 		r.racks.contradicted[own.VNI] = reported.Version
 		r.ClearFlows()
 	}
-	if own.IsEqual(reported) || !own.Replaces(reported) {
+	if own.IsEqual(reported) || !own.Replaces(reported) || r.Networks.LacksSubnet(reported) {
 		return answers
 	}
 	return append(answers, own)
