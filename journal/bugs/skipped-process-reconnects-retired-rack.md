@@ -9,6 +9,10 @@ A guest of the retired rack and the VNI's next tenant exchange 20 of 20 datagram
 
 **Cause:** only the rack process enforces [`retired_racks`](../dormant-racks.md#the-rule). The command gives the switches the link, although it could not give that process the entry.
 
-0.4 fails the script too. Not fixed.
+0.4 fails the script too.
 
-**Test:** `test/bugs/storage/skipped_process_reconnects_retired_rack.py`.
+**Fix:** `config apply` and `retire` refuse to connect a retired ID while its process does not answer. Files that are installed by hand need the same order: the rack process first.
+
+A first version refused whenever that rack had no attachment, which would also have blocked the retirement of its dead switch. Now the rollout must add a link or its permission.
+
+**Tests:** `test/bugs/storage/skipped_process_reconnects_retired_rack.py`, `operator.TestRolloutConnectsNoRetiredIDOfSkippedProcess`.

@@ -36,7 +36,7 @@ func (source *Inventory) Remove(removal Removal) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	remaining, retired := source, source.listRetiredRacks(removal)
+	remaining, retired := source, source.buildRetiredRacks(removal)
 	if source.editTree(document.Content[0], removal) || len(retired) > 0 {
 		if err := appendRetiredRacks(document.Content[0], retired); err != nil {
 			return nil, err

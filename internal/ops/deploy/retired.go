@@ -31,6 +31,14 @@ func (check *validator) requireRetiredRacks(source *Inventory) {
 	}
 }
 
+// ListRetiredRacks returns the IDs in retired_racks.
+func (source *Inventory) ListRetiredRacks() (ids []fabric.RackID) {
+	for _, entry := range source.RetiredRacks {
+		ids = append(ids, entry.Rack.ID)
+	}
+	return ids
+}
+
 // indexRetiredRacks returns the entries of retired_racks by the listen of each process that gets them.
 func (source *Inventory) indexRetiredRacks() map[string][]config.RetiredRack {
 	byProcess, processes := map[string][]config.RetiredRack{}, source.indexRackProcesses()
@@ -55,8 +63,8 @@ func (source *Inventory) indexRackProcesses() map[fabric.RackID]string {
 	return processes
 }
 
-// listRetiredRacks returns the new entries of retired_racks for removal.
-func (source *Inventory) listRetiredRacks(removal Removal) (entries []retiredRack) {
+// buildRetiredRacks returns the new entries of retired_racks for removal.
+func (source *Inventory) buildRetiredRacks(removal Removal) (entries []retiredRack) {
 	if removal.RetiredAt.IsZero() {
 		return nil
 	}

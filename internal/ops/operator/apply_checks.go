@@ -29,6 +29,9 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := rollout.checkReusedRacks(); err != nil {
+		return err
+	}
 	if err := rollout.checkRemovedReflectors(ctx); err != nil {
 		return err
 	}
@@ -61,6 +64,32 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 	}
 	rollout.links, rollout.isChecked = links, err == nil
 	return err
+}
+
+// checkReusedRacks refuses the first link of a rack with a retired ID whose process is skipped. That may still have the retired rack's VMs.
+func (rollout *Rollout) checkReusedRacks() error {
+	if len(rollout.Skipped) == 0 || rollout.inventory == nil {
+		return nil
+	}
+	for _, rack := range rollout.inventory.ListRetiredRacks() {
+		hasLink := slices.ContainsFunc(rollout.segments, func(segment api.EthernetSegmentInfo) bool { return segment.Rack == rack && len(segment.Members) > 0 })
+		for _, host := range rollout.nodes.ListRackProcesses(rack) {
+			if !hasLink && slices.ContainsFunc(rollout.Skipped, func(skip Skip) bool { return skip.Node == host.Name }) && rollout.addsLink(rack) {
+				return fmt.Errorf("%w: rack %d has a retired ID, and %s, which may still have the retired rack's VMs, does not answer; "+
+					"start it with its rendered file first, or delete the entry of retired_racks if it has already run with that", ErrRefused, rack, host.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// addsLink reports whether a switch gains a link to rack, or a reflector permits one. A new switch starts with its links.
+func (rollout *Rollout) addsLink(rack fabric.RackID) bool {
+	return slices.ContainsFunc(rollout.Differences, func(difference *Difference) bool {
+		return findLinkChange(difference.Changes, rack).To != "" || slices.ContainsFunc(difference.Changes, func(change api.ConfigChange) bool {
+			return isRackListKey(change.Key, "switches[") && slices.Contains(parseRackList(change.To), rack) && !slices.Contains(parseRackList(change.From), rack)
+		})
+	})
 }
 
 // findChange returns the zero Change if changes has none with key.
@@ -108,14 +137,22 @@ func (rollout *Rollout) checkAttachments(ctx context.Context) (refusal error) {
 func (rollout *Rollout) listChangedRacks(keyPrefix string) (racks []fabric.RackID) {
 	for _, difference := range rollout.Differences {
 		for _, change := range difference.Changes {
-			if !strings.HasPrefix(change.Key, keyPrefix) || !strings.HasSuffix(change.Key, "].racks") {
-				continue
+			if isRackListKey(change.Key, keyPrefix) {
+				racks = append(racks, parseRackList(change.From)...)
 			}
-			for text := range strings.SplitSeq(change.From, ",") {
-				if id, err := config.ParseUnsigned(text); err == nil {
-					racks = append(racks, fabric.RackID(id))
-				}
-			}
+		}
+	}
+	return racks
+}
+
+func isRackListKey(key, keyPrefix string) bool {
+	return strings.HasPrefix(key, keyPrefix) && strings.HasSuffix(key, "].racks")
+}
+
+func parseRackList(list string) (racks []fabric.RackID) {
+	for text := range strings.SplitSeq(list, ",") {
+		if id, err := config.ParseUnsigned(text); err == nil {
+			racks = append(racks, fabric.RackID(id))
 		}
 	}
 	return racks

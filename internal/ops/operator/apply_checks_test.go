@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
@@ -85,6 +86,31 @@ func TestStaticSegmentDoesNotBlockRemovalOfRack(t *testing.T) {
 		f := newInventoryFabric(t)
 		source := f.addMockNode(t, "rr-1", api.RoleReflector, getSettledStatus, func(server *admin.Server) { handleConstant(server, api.ListAddresses, records) })
 		expectRefusal(t, records, (&Rollout{nodes: f}).checkUnlistedRack(t.Context(), source, 2), len(records) > 1)
+	}
+}
+
+func TestRolloutConnectsNoRetiredIDOfSkippedProcess(t *testing.T) {
+	link, permission := api.ConfigChange{Key: "links[3].address", To: "127.0.0.1:1"}, api.ConfigChange{Key: "switches[0.0.0.8].racks", From: "1", To: "1,3"}
+	for _, testCase := range []struct {
+		change             api.ConfigChange
+		skipped            string
+		hasLink, isRefused bool
+	}{
+		{link, "racks-1", false, true}, {permission, "racks-1", false, true}, {link, "racks-1", true, false}, {link, "racks-2", false, false},
+		{api.ConfigChange{Key: permission.Key, From: "3", To: "1,3"}, "racks-1", false, false},
+	} {
+		f := newInventoryFabric(t)
+		f.Inventory = requireResult(f.Inventory.Remove(deploy.Removal{Racks: []fabric.RackID{3}, RetiredAt: time.Now(), HasRecords: true}))
+		f.Nodes = []*Node{{Name: "racks-1", Role: api.RoleRack, Racks: []fabric.RackID{1, 3}}}
+		target := f.addMockNode(t, "rr-1", api.RoleReflector, getSettledStatus, func(*admin.Server) {})
+		rollout := &Rollout{
+			nodes: f, inventory: f.Inventory, survey: &Survey{}, Skipped: []Skip{{Node: testCase.skipped}},
+			Differences: []*Difference{{target: target, Changes: []api.ConfigChange{testCase.change}}},
+		}
+		if testCase.hasLink {
+			rollout.segments = []api.EthernetSegmentInfo{{Rack: 3, Members: []api.MemberInfo{{Switch: 8}}}}
+		}
+		expectRefusal(t, testCase, rollout.CheckRemovals(t.Context()), testCase.isRefused)
 	}
 }
 
