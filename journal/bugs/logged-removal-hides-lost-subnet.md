@@ -13,4 +13,6 @@ The build before the record log passes the script, so this is a regression.
 **Fix:** a table lacks the rack's subnet at any version, if it has no record of it, routes the VNI nowhere, and has no later subnet record of that VNI. A conflict or a revocation always leaves a record.
 A first version covered only equal versions, and so not a rack that had missed the deletion. Leaving a former network out of the version would make that decrease when records arrive out of order, and a rack would then keep the higher one.
 
+**Remains,** by reading: if a restored backup has that subnet with earlier gateways, the rack takes those, as in 0.4. The equal versions do not show which content is later.
+
 **Tests:** `test/bugs/networks/logged_removal_hides_lost_subnet.py`, `vrf.TestDeletionOfFormerNetworkHidesNoLostSubnet`.
