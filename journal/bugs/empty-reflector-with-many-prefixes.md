@@ -8,8 +8,7 @@
 It holds the comparisons with the others, in both directions, and sends them none of the loaded records. They follow once the source has answered, or is suspended, lost or slow, and the first with a much larger table is the next source.
 A source has sent its digests, so it holds no comparison with this reflector, and no cycle waits. Budgets count weights.
 
-**A regression of the first version,** found by a tester (a model): a source on a slow path held every comparison for as long as it took, and a held switch with an empty table awaited nothing, so it was settled without any network.
-A source must now deliver 16,384 prefixes per 500 ms, and a held switch is told to await the answer.
+The first version had [a regression with a slow source](slow-source-of-networks-empties-restarted-switch.md).
 
 **Cost.** While it loads, the reflector gets no votes from the held reflectors, and answers no held switch. Smaller tables are compared as before. A reflector with an outdated disk still asks every peer at once.
 
