@@ -114,4 +114,4 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 ## Found in 0.4, and not attempted yet
 
 Each has a file of the same name in `bugs/`: `core/restarted_switch_forwards_nothing_without_reflector`, `core/restore_revives_vm_of_dead_switch`,
-`core/undated_timeout_revives_address` and `core/one_way_link_after_outage_is_used`.
+`core/timeout_without_log_revives_address` and `core/one_way_link_after_outage_is_used`.

@@ -4,6 +4,7 @@
 
 **Cause,** by the tester's reading: `oneWayDetector.recordUnheard` does not count a link that was silent in both directions before.
 
-**Not fixed,** and not attempted yet.
+**Not fixed.** That reset is the fix of [a wrong answer](cut-off-switch-sends-on-one-way-link.md#a-wrong-answer-from-this-fix): a link that is repaired and slow gives the same reports after the same gap.
+Here the frames have no other path, so only the drop counter is wrong.
 
 **Test:** `core/one_way_link_after_outage_is_used`, an expected failure.
