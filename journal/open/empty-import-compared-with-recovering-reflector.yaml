@@ -271,10 +271,10 @@ faults:
       target: {role: rack, count: 2}
       for: 1.374s
       direction: to_rack
-    - at: 20.923s
+    - at: 20.823s
       action: partition
       target: {role: any, rack: 6}
-      for: 5.365s
+      for: 5.465s
       plane: all
       one_way: true
     - at: 21.073s
