@@ -18,7 +18,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A restarted node skips the far side of a partition | | [a design limit](bugs/k08-recovery-skips-source-after-brief-heal.md): that side may be dead. Each saved scenario now passes |
-| An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address`, `recovery/answer_precedes_rack_without_link` | |
+| An answer precedes the rack's announcement | `join-precedes-own-deletion`, `join-answer-read-late`, `denial-precedes-route-of-moved-address`, `recovery/answer_precedes_rack_without_link` | |
 | A deleted address returns without evidence | `deleted-address-returns-without-evidence` | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A restarted switch takes an older location | | [a power loss, or the loss of every other copy](switch-record-log.md#what-remains); the checker counts the latter as an exemption |

@@ -31,5 +31,8 @@ Not repaired: if the racks restart too, nothing tells it from a first start. A r
 Empty reflectors that reach only each other for `recovery_timeout` also take it for a first start. They serve, and their markers need no routes when the switches return: `new-route-follows-the-first-answer`, in 1 of 150 timing streams.
 An old disk counts as intact, so its reflector can still serve just before the route of a later VM whose every copy is lost (`dense` seed 33001197).
 
+`join-answer-read-late` is only rarer: it fails in 2 of 300 timing streams, with up to 10 addresses, and is an expected failure again. On its saturated host a switch confirms a rack's VMs after its 375 ms have passed.
+Only a marker from the rack would end that.
+
 Tests: `test/bugs/recovery/restart_of_all_nodes_serves_empty_table.py`, `TestReflectorAsksForRoutesOnceEveryTableIsLost`, `discard-taken-for-isolated-withdrawal.yaml` in `journal/open`,
 and `switch-skipped-after-every-table-is-lost.yaml` and `acknowledged-route-of-a-starting-switch.yaml` in `internal/lab/sim/testdata`.
