@@ -47,7 +47,7 @@ Each of 31 peers replayed all of them, and the healed reflector relayed what the
 
 A switch's copy that arrives before the mesh's replay counts as the reflector's own change, which it owes to all. Deferring only the marker was a wrong guess: most copies answered offers, which a switch makes for each
 import whose pending changes have overflowed during the absence. What remains are the 7 peers of the same region, which all reconnect before the first has been flushed. The receiver drops their repeats by number, once it can.
-Asking one peer at a time would remove those, but one slow peer would then delay the others.
+The next section removes them.
 
 **Costs.** A relay has 8 bytes more. While a reflector answers probes but its session does not work, changes that only a switch can carry across wait up to 900 ms longer, once per return. A first bound of 400 ms ended before a handshake at 150 ms of round trip.
 
@@ -65,6 +65,33 @@ The mesh now has rounds of its own, and half of the time for bulk input.
 The 900 ms then end before its mesh is flushed.
 
 A returning switch also compared attachments twice, and each request sorted all of them again, because each returning switch changes some. It now asks once, and a change updates the list in place.
+
+## One replay at a time
+
+At half of the target, on 56 machines, the heal was the only fault with a violation: 10,126 late moves. The healed site's machine was saturated for a second, so all 47 sessions opened before the first was flushed.
+Its reflector received 115 MB in 9 s, and each peer's new changes waited behind that peer's replay.
+
+Now a session with over 1,024 relays only offers them. The receiver requests one offer, and the others once that peer is flushed, with the receipts that it inherits. A slow peer delays the next by 500 ms.
+
+| option | verdict |
+|---|---|
+| Delay the other sessions' Introduction | Their own changes would wait too, in both directions |
+| Let each origin's replay cover its relays | An origin skips its superseded changes. If the later record is another reflector's, and both fail, a third one would wrongly omit its copy |
+| Make a repeated relay cheaper | It costs 0.35 µs already. The bytes ahead of the new changes are the harm |
+
+**The first version gained little.** In one run the reflector still got 25 MB of relays, although the simulator showed that the requested ones were few. The rest were *urgent* relays: the healed reflector's Adjacency lists one origin after another,
+so each peer in turn believed that it alone bridged some origin, and sent all of its changes from the cursor. While the offer is open, only later changes are urgent.
+
+**A replay looked like a burst.** Its 12,000 creations exceeded the share of the largest tenant segments, so the log omitted them, and every switch then repaired those tables with all its keys: 8 MB of Selections and 1.3 s of the loop.
+They had been admitted when they arose, so they now count against no rate, unless the Numbering says that they were a burst then.
+
+| 32 reflectors in the simulator that charges CPU time, one run each | relayed records at the healed reflector |
+|---|---|
+| offers | 457,000 |
+| and only later changes are urgent | 75,000, where 29,000 were missed |
+
+**Failed:** an eighth of the budget of path searches for the broadcasts to a lost site (`ablations/lost-rack-budget.patch`). Its switches get about 36,000 PathRequests in the second of the heal, and that changed nothing:
+12,700 and 12,500 in a simulation of 768 switches. They are probably for unicast frames, each of which is held for 500 ms and starts a relayed round every 38 ms.
 
 ## The fills of a starting switch
 

@@ -870,3 +870,13 @@
   old: " || !p.subscriptions.contains(segment.ordinal) {"
   new: " {"
   test: internal/replication/replica TestFilterEndsUnlessItsTenantSegmentIsFollowed
+- name: receipts-after-an-unrequested-flush-are-inherited
+  file: internal/replication/replica/server_peers.go
+  old: "p.relays.offer.isReceived, p.relays.offer.isRequested = false, false"
+  new: "p.relays.offer.isRequested = false"
+  test: internal/reflector TestReceiptsAfterAnUnrequestedFlushAreNotInherited
+- name: receipts-after-a-requested-flush-are-inherited
+  file: internal/replication/replica/server_peers.go
+  old: "p.relays.offer.isReceived, p.relays.offer.isRequested = false, false"
+  new: "p.relays.offer.isReceived = false"
+  test: internal/reflector TestOtherOffersAreRequestedWithTheReceiptsOfTheFirstFlushedPeer

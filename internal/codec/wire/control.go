@@ -47,6 +47,8 @@ const (
 	subtypeUnverifiedRecords
 	subtypeDenial
 	subtypeGaps
+	subtypeRelayOffer
+	subtypeRelayRequest
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are

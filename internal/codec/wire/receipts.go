@@ -10,6 +10,8 @@ type Numbering struct {
 	// Origins has at most MaxRelayedCount elements, as has Relayed.
 	Origins []NumberingOrigin
 	Relayed []RelayedNumber
+	// IsBurst means that the sender has withheld some of those from its switches, for their rate.
+	IsBurst bool
 }
 
 // NumberingOrigin is a process that numbers changes. The zero value stands for the changes without a number.
@@ -26,6 +28,12 @@ type RelayedNumber struct {
 
 // ReceiptRequest asks a reflector for Receipts.
 type ReceiptRequest struct{}
+
+// RelayOffer states that a new session's relays, and every MarkerAck behind them, wait for a RelayRequest.
+type RelayOffer struct{}
+
+// RelayRequest answers a RelayOffer, behind Receipts.
+type RelayRequest struct{}
 
 // Receipt states that a table has merged the changes that one incarnation of Reflector numbered in [First, End).
 type Receipt struct {
@@ -49,6 +57,8 @@ const (
 func (*Numbering) isMessage()      {}
 func (*ReceiptRequest) isMessage() {}
 func (*Receipts) isMessage()       {}
+func (*RelayOffer) isMessage()     {}
+func (*RelayRequest) isMessage()   {}
 
 func (output writer) putNumbering(numbering *Numbering) writer {
 	output = output.putInteger(numbering.First, 8).putInteger(uint64(numbering.Count), 4).putInteger(uint64(len(numbering.Origins)), 2)
@@ -59,7 +69,7 @@ func (output writer) putNumbering(numbering *Numbering) writer {
 	for _, relayed := range numbering.Relayed {
 		output = output.putInteger(uint64(relayed.OriginIndex), 2).putInteger(relayed.Number, 6)
 	}
-	return output
+	return output.putBool(numbering.IsBurst)
 }
 
 func (input *reader) readNumbering(numbering *Numbering) *Numbering {
@@ -72,6 +82,7 @@ func (input *reader) readNumbering(numbering *Numbering) *Numbering {
 		input.require(int(relayed.OriginIndex) < len(numbering.Origins))
 		numbering.Relayed = append(numbering.Relayed, relayed)
 	}
+	numbering.IsBurst = input.readBool()
 	input.require(max(len(numbering.Origins), len(numbering.Relayed)) <= MaxRelayedCount && (numbering.Count == 0 || len(numbering.Relayed) == 0))
 	return numbering
 }

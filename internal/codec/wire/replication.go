@@ -206,6 +206,10 @@ func appendReplication(output writer, message Message) writer {
 		output = output.begin(subtypeNumbering).putNumbering(message)
 	case *ReceiptRequest:
 		output = output.begin(subtypeReceiptRequest)
+	case *RelayOffer:
+		output = output.begin(subtypeRelayOffer)
+	case *RelayRequest:
+		output = output.begin(subtypeRelayRequest)
 	case *Receipts:
 		output = output.begin(subtypeReceipts).putReceipts(message)
 	default:
@@ -304,6 +308,10 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 		return input.readNumbering(&storage.numbering)
 	case subtypeReceiptRequest:
 		return &ReceiptRequest{}
+	case subtypeRelayOffer:
+		return &RelayOffer{}
+	case subtypeRelayRequest:
+		return &RelayRequest{}
 	case subtypeReceipts:
 		return input.readReceipts(&storage.receipts)
 	}

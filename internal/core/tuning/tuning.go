@@ -68,6 +68,8 @@ type Parameters struct {
 	RelayInterval time.Duration
 	// More than MaxUnaskedRelayCount relays first ask the peer for its receipts, which cost as much as that many.
 	MaxUnaskedRelayCount int
+	// A new session with more than MaxUnofferedRelayCount relays only offers them, because other peers may owe the same.
+	MaxUnofferedRelayCount int
 
 	// BarrierInterval groups routes for acknowledgement, on a switch and between reflectors, while an earlier group is unanswered.
 	BarrierInterval time.Duration
@@ -93,7 +95,7 @@ func GetDefaults() *Parameters {
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
 		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,
-		HealthyStandbyInterval: 2 * time.Second, RelayInterval: 100 * time.Millisecond, MaxUnaskedRelayCount: 32,
+		HealthyStandbyInterval: 2 * time.Second, RelayInterval: 100 * time.Millisecond, MaxUnaskedRelayCount: 32, MaxUnofferedRelayCount: 1024,
 
 		BarrierInterval: 20 * time.Millisecond, ReplicaTimeout: time.Second, ResendDelay: 500 * time.Millisecond,
 		AwaitedCommitInterval: 50 * time.Millisecond, IdleCommitInterval: 500 * time.Millisecond,

@@ -131,7 +131,7 @@ func (c *processCache) startProcess(self nodeIndex, start input) *process {
 		parameters.LogSize, parameters.ProgressSpacing, parameters.MaxPendingCount, parameters.ExclusivePullCount = 1, 1, 0, 0
 	}
 	if c.configuration.AsksForReceipts {
-		parameters.MaxUnaskedRelayCount = 0
+		parameters.MaxUnaskedRelayCount, parameters.MaxUnofferedRelayCount = 0, 0
 	}
 	if seed := uint64(start.startCount); self.isReflector() {
 		p.role = newReflectorHost(p, seed, c.disks.values[start.id])

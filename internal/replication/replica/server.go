@@ -106,6 +106,7 @@ type Server struct {
 	urgent          []*Table
 	// replaying holds the switches with an unfinished replay, oldest first, among former ones.
 	replaying    []*Peer
+	relayRequest relayRequest
 	vacancies    vacancies
 	filteredKeys filteredKeys
 	recipients   recipientIndex
@@ -239,6 +240,7 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	hasWork = s.unverifiedRecords.reviewUnverifiedRecords(now)
 	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue
 	s.updateReadiness()
+	s.requestRelays(now)
 	hasWork = s.reviewDelegations() || s.backlogCost >= backlogBudget || hasWork
 	hasWork = s.advanceScope(now) || s.isReadinessDue || hasWork
 	s.retention.advanceWatermark(now)

@@ -11,7 +11,7 @@ import (
 // switch's route by the log, because it has no other source.
 func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added change, rack fabric.RackID, isNew, isBulk bool) (isLogged bool) {
 	// The peers have what a recovering reflector pulls, or pull it too.
-	if isNew && (isBulk && !s.Tracker.HasRecovered() || !s.admitCreation(now, segment, rack, isBulk)) {
+	if isNew && !added.origin.isReplaying() && (isBulk && !s.Tracker.HasRecovered() || !s.admitCreation(now, segment, rack, isBulk)) {
 		s.recordUnlogged(now, segment, isBulk)
 		if added.isMeshOnly = true; s.isOverloaded(now) {
 			// The mesh carries a burst of the whole fabric, so that needs large batches too.

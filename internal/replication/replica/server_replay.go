@@ -21,6 +21,9 @@ type replay struct {
 // startReplay sends the first step of a new session's changes. A reflector's are at most LogSize, and take one step.
 func (stream *stream) startReplay() {
 	p := stream.peer
+	if p.isReflector && p.relays.offerRelays() {
+		return
+	}
 	if p.isReflector || stream.sendReplayStep() {
 		stream.flush(!stream.isOfferPremature())
 		return

@@ -29,6 +29,8 @@ type receivedNumbers struct {
 	// relayed holds the serials of the relays from relayedIndex on.
 	relayed      []serial
 	relayedIndex int
+	// isAdmitted means that those are relays, which the peer has logged for its switches.
+	isAdmitted bool
 	// first is the first number of the peer's own in this session, if hasFirst.
 	first    uint64
 	hasFirst bool
@@ -55,7 +57,7 @@ func (list *serialList) get(index int) serial {
 func (relays *relays) receiveNumbering(numbering *wire.Numbering) {
 	p, numbers := relays.peer, &relays.numbers
 	numbers.ownCount, numbers.relayed, numbers.relayedIndex = int(numbering.Count), numbers.relayed[:0], 0
-	if len(numbering.Relayed) > 0 {
+	if numbers.isAdmitted = len(numbering.Relayed) > 0 && !numbering.IsBurst; len(numbering.Relayed) > 0 {
 		relays.receiveRelayedNumbers(numbering)
 		return
 	}
@@ -100,8 +102,14 @@ func (relays *relays) takeSerials(message *wire.Addresses) (records []fabric.Add
 	default:
 		records = p.server.applied.DeleteRepeats(records)
 	}
-	numbers.ownCount, numbers.relayedIndex = 0, len(numbers.relayed)
+	numbers.ownCount, numbers.relayedIndex, numbers.isAdmitted = 0, len(numbers.relayed), false
 	return records, serials
+}
+
+// isReplaying reports whether the records that p is sending arose at an admitted rate while it had no session. They only look like
+// a burst, and a log that omitted them would make every switch compare its largest tables.
+func (p *Peer) isReplaying() bool {
+	return p != nil && p.relays.numbers.isAdmitted && !p.source.IsFlushed() && p.server.Tracker.HasRecovered()
 }
 
 // deleteKnownRelays deletes from both lists the changes that a receipt covers, or that were applied lately.
@@ -156,6 +164,7 @@ func (relays *relays) addRelay(entry *change) {
 	} else if entry.origin == nil {
 		origin = wire.NumberingOrigin{Reflector: relays.peer.server.config.RouterID, Incarnation: entry.serial.incarnation}
 	}
+	numbering.IsBurst = numbering.IsBurst || entry.isMeshOnly
 	index := slices.Index(numbering.Origins, origin)
 	if index < 0 {
 		index, numbering.Origins = len(numbering.Origins), append(numbering.Origins, origin)

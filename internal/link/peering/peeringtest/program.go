@@ -83,7 +83,7 @@ func ListSampleMessages(address fabric.Address, attachment fabric.Attachment) []
 		&wire.DelegatedOffer{Holder: NewIdentity(1).RouterID, Incarnation: 1, Offer: wire.Offer{Segments: segments}},
 		&wire.Barrier{ID: 1}, &wire.BarrierAck{ID: 1}, &wire.BarrierAck{ID: 1, IsRefused: true},
 		&wire.Marker{ID: 1}, &wire.Marker{ID: 2, Asked: ids, Scope: []fabric.VNI{100}}, &wire.MarkerAck{ID: 1, IsPartial: true, Wait: 1}, &wire.Revocation{},
-		&wire.Numbering{First: 1, Count: 2}, &wire.ReceiptRequest{}, &wire.Receipts{Ranges: []wire.Receipt{{Reflector: 1, Incarnation: 1, End: 2}}},
+		&wire.Numbering{First: 1, Count: 2}, &wire.ReceiptRequest{}, &wire.RelayOffer{}, &wire.RelayRequest{}, &wire.Receipts{Ranges: []wire.Receipt{{Reflector: 1, Incarnation: 1, End: 2}}},
 		&wire.Readiness{CopyEpoch: 1}, &wire.Readiness{IsComplete: true, CopyEpoch: 2, Unreached: ids},
 		&wire.FeedMode{IsActive: true}, &wire.RackSegments{VNIs: vnis, IsFinal: true}, &wire.SegmentsComplete{Segments: segments},
 		&wire.Reachability{Added: ids}, &wire.Reachability{Removed: ids},
