@@ -150,3 +150,42 @@ func TestWindowOfARecoveryFollowsTheMergeRate(t *testing.T) {
 		t.Errorf("%d tables are in flight after slow merges and %d after fast ones, expected under 10,000 records and 4 times as many", slowCount, fastCount)
 	}
 }
+
+func TestFirstScopedRoundPrecedesTheLoad(t *testing.T) {
+	const joinedVNI = 900
+	joined := newAddress(joinedVNI, 1, 2, 1)
+	for name, endDeferral := range map[string]func(f *fixture, mesh *peeringtest.Peer){
+		"the round ends": func(f *fixture, _ *peeringtest.Peer) {
+			f.second.IgnoresMarkers = false
+			f.second.AcknowledgeMarkers()
+			f.answerRequest(f.second, joined)
+			f.RunFor(100 * time.Millisecond)
+		},
+		"a switch answers no marker": func(f *fixture, _ *peeringtest.Peer) { f.RunFor(4 * time.Second) },
+		"a reflector is silent": func(f *fixture, mesh *peeringtest.Peer) {
+			f.Disconnect(mesh)
+			f.RunFor(500 * time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStartingFixture()
+			mesh := f.Connect(meshPeer, wire.RoleReflector)
+			f.second = f.OpenSession(secondSwitch, wire.RoleSwitch)
+			f.second.IgnoresMarkers = true
+			f.introduceSwitch(f.second, 2, peeringtest.NewIntroduction())
+			f.send(f.connectSwitch(firstSwitch, 1), newJoin(joinedVNI))
+			requests, offer := recordRequests(f.second), &wire.Offer{}
+			for _, vni := range listVNIs(1000) {
+				offer.Segments = append(offer.Segments, wire.SegmentDigest{VNI: vni, RecordCount: 1000, Digest: 1})
+			}
+			offer.Segments[joinedVNI-1] = newOffer(joined).Segments[0]
+			f.send(f.second, offer)
+			if f.RunFor(time.Second); !slices.Equal(*requests, []fabric.VNI{joinedVNI}) {
+				t.Fatalf("requested %v during the first scoped round, expected only %d", *requests, joinedVNI)
+			}
+			if endDeferral(f, mesh); len(*requests) < 2 || f.isServing() {
+				t.Errorf("requested %v, serving %t; expected the load to have begun", *requests, f.isServing())
+			}
+		})
+	}
+}

@@ -26,6 +26,12 @@ func (t *Tracker) CanProveScope() bool {
 	return t.scopeState == NoScope && !slices.ContainsFunc(t.reflectors, func(s *Source) bool { return !s.hasSession || s.isSkipped })
 }
 
+// IsScopeBlocked reports whether a scoped round would wait for more than the answers of open sessions. On a busy host some of those are briefly silent.
+func (t *Tracker) IsScopeBlocked() bool {
+	isAbsent := func(s *Source) bool { return s.isSilent && !s.hasSession || s.isSkipped }
+	return t.isHeld || t.lacksRequiredSwitch() || slices.ContainsFunc(t.reflectors, isAbsent) || slices.ContainsFunc(t.switches, isAbsent)
+}
+
 // ProveScope starts a round for the tenant segments of scope, which must not be empty.
 func (t *Tracker) ProveScope(now fabric.Instant, scope []fabric.VNI) {
 	t.rounds, t.scopeState, t.isIdle = append(t.rounds, &round{requestedAt: now, scope: scope}), ScopePending, false

@@ -38,6 +38,8 @@ func (s *Server) BeginRestore(metadata node.StoreMetadata) {
 		// A reflector was absent, so the disk may have the only copy of a record that was accepted long after its claim.
 		held = fabric.Span{Start: metadata.SavedAt, End: metadata.SavedAt}
 	}
+	// A stored table leaves little to load.
+	s.window.isDeferralOver = metadata.SavedAt != 0
 	s.restore = restoreState{isActive: true, verifiedAt: r.verifiedAt, origin: wire.Origin{Held: held, IsBackup: metadata.IsBackup}}
 }
 

@@ -12,7 +12,8 @@ import (
 
 // advanceScope releases the joins whose round has ended, and starts the next round.
 func (s *Server) advanceScope(now fabric.Instant) (hasStarted bool) {
-	switch s.Tracker.TakeScopeState() {
+	state := s.Tracker.TakeScopeState()
+	switch s.reviewLoadDeferral(now, state == recovery.ScopeProven); state {
 	case recovery.ScopeProven:
 		s.moveScopedJoins(provenJoinPriority)
 	case recovery.ScopeAbandoned:
@@ -34,6 +35,11 @@ func (s *Server) advanceScope(now fabric.Instant) (hasStarted bool) {
 		s.Tracker.ProveScope(now, scope)
 	}
 	return len(scope) > 0
+}
+
+// awaitsScopedRound reports whether the switch has a join that is in a scoped round, or will be in the next.
+func (p *Peer) awaitsScopedRound() bool {
+	return !p.isReflector && !p.readiness.IsComplete && len(p.transfers[shortJoinPriority])+len(p.transfers[scopedJoinPriority]) > 0
 }
 
 func (s *Server) moveScopedJoins(to priority) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
@@ -14,6 +15,8 @@ const (
 	initialWindowDivisor = 8
 	// A sample of the merge rate lasts at least rateSampleTime. Answers arrive in bursts, so a short one is not limited by the round trip.
 	rateSampleTime = 20 * time.Millisecond
+	// maxLoadDeferral counts from the start, and bounds the delay by a peer that replies to probes but answers no marker.
+	maxLoadDeferral = 4 * time.Second
 )
 
 // pullWindow follows the highest merge rate so far.
@@ -22,6 +25,8 @@ type pullWindow struct {
 	// mergedCost is the cost, as in pull.cost, of the answers that have arrived since sampledAt.
 	mergedCost int
 	sampledAt  fabric.Instant
+	// isDeferralOver means that isLoadDeferred stays false.
+	isDeferralOver bool
 }
 
 // update ends the sample if it is due. An empty one begins again.
@@ -38,5 +43,22 @@ func (s *Server) getPullWindow() int {
 	if s.Tracker.HasRecovered() {
 		return limit
 	}
+	if s.isLoadDeferred() {
+		return 0
+	}
 	return min(limit, max(s.window.size, limit/initialWindowDivisor, 1))
+}
+
+// isLoadDeferred lets the first scoped round of an empty reflector precede the load of its backlogs. That round has the joins of the
+// whole outage and needs every reflector and switch, which the load would keep busy.
+func (s *Server) isLoadDeferred() bool {
+	hasBacklog := func(p *Peer) bool { return p.backlog.count > 0 }
+	return !s.window.isDeferralOver && slices.ContainsFunc(s.peers, hasBacklog) && slices.ContainsFunc(s.peers, (*Peer).awaitsScopedRound) && !s.Tracker.IsScopeBlocked()
+}
+
+// reviewLoadDeferral ends it for good if hasProvenScope. Until then each Advance reviews the requests, because any event may suspend it.
+func (s *Server) reviewLoadDeferral(now fabric.Instant, hasProvenScope bool) {
+	if w := &s.window; !w.isDeferralOver {
+		w.isDeferralOver, s.hasRequests = hasProvenScope || s.Tracker.HasRecovered() || now.Sub(s.retention.startedAt) >= maxLoadDeferral, true
+	}
 }
