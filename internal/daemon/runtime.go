@@ -18,6 +18,9 @@ const (
 	releaseDelay = time.Second
 	// releaseJitter spreads the releases of the processes of one host.
 	releaseJitter = 3 * time.Second
+	// firstReleaseDelay is added to the first timer. A starting node waits for its sessions before its table arrives, and a release
+	// would end gcHeadroom.firstBytes meanwhile.
+	firstReleaseDelay = 5 * time.Second
 	// initialHeapGoal is the size in bytes at which the runtime first collects, with a GC percentage of 100.
 	initialHeapGoal = 4 << 20
 	// releaseThreshold is the growth in bytes that makes a release worthwhile.
@@ -27,12 +30,13 @@ const (
 // gcHeadroom makes a node collect after bytes of allocations, but between minPercent and defaultGCPercent of its live heap.
 // Tables hold no pointers, so a collection costs little however large they are. The headroom is at least half of the bytes that do,
 // as those of many tenant segments: otherwise one allocation on the loop must pay for a large part of a collection.
-type gcHeadroom struct{ bytes, minPercent uint64 }
+// The first collection follows firstBytes instead, which a restarted node fills with its table (journal/restart-of-a-site.md).
+type gcHeadroom struct{ bytes, firstBytes, minPercent uint64 }
 
 var (
-	switchHeadroom = gcHeadroom{bytes: 2 << 20, minPercent: 10}
+	switchHeadroom = gcHeadroom{bytes: 2 << 20, firstBytes: 32 << 20, minPercent: 10}
 	// A reflector's allocations follow the rate of changes, and not the size of its table (journal/regressions-of-0.4.md).
-	reflectorHeadroom = gcHeadroom{bytes: 32 << 20, minPercent: 25}
+	reflectorHeadroom = gcHeadroom{bytes: 32 << 20, firstBytes: 128 << 20, minPercent: 25}
 )
 
 // TuneRuntime configures the Go runtime for a process that runs one node of role. The GOMAXPROCS
@@ -61,8 +65,8 @@ func TuneRuntime(role api.Role) {
 }
 
 func (headroom gcHeadroom) keepConstant() {
-	// The first collection too follows bytes of allocations. Each stops the loop until all threads have run, which is slow on a crowded host.
-	current, previousBytes := max(defaultGCPercent, int(100*headroom.bytes/initialHeapGoal)), uint64(0)
+	// Each collection stops the loop until all threads have run, which is slow on a crowded host.
+	current, previousBytes := int(100*headroom.firstBytes/initialHeapGoal), uint64(0)
 	debug.SetGCPercent(current)
 	notifyAfterEachCollection(func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
@@ -110,7 +114,7 @@ func newMemoryReleaser(readUsage func() memoryUsage, release func()) *memoryRele
 	releaser := &memoryReleaser{readUsage: readUsage, release: release, atArming: readUsage()}
 	releaser.mutex.Lock()
 	defer releaser.mutex.Unlock()
-	releaser.timer = time.AfterFunc(drawReleaseDelay(), releaser.handleTimeout)
+	releaser.timer = time.AfterFunc(firstReleaseDelay+drawReleaseDelay(), releaser.handleTimeout)
 	return releaser
 }
 

@@ -44,3 +44,15 @@ func TestMemoryIsReleasedOnceAfterTheAllocationsEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleProcessIsFirstReleasedAfterItsTableIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var releaseCount atomic.Uint64
+		newMemoryReleaser(func() memoryUsage { return memoryUsage{} }, func() { releaseCount.Add(1) })
+		time.Sleep(5 * time.Second)
+		earlyCount := releaseCount.Load()
+		if time.Sleep(5 * time.Second); earlyCount != 0 || releaseCount.Load() != 1 {
+			t.Errorf("%d releases after 5 s and %d after 10 s, expected 0 and 1", earlyCount, releaseCount.Load())
+		}
+	})
+}
