@@ -90,8 +90,11 @@ They had been admitted when they arose, so they now count against no rate, unles
 | offers | 457,000 |
 | and only later changes are urgent | 75,000, where 29,000 were missed |
 
+A replay looks up each change, and now prefetches them. `BenchmarkReplay`, three alternating runs: 720 to 884 ns per change, then 320 to 335.
+
 **Failed:** an eighth of the budget of path searches for the broadcasts to a lost site (`ablations/lost-rack-budget.patch`). Its switches get about 36,000 PathRequests in the second of the heal, and that changed nothing:
-12,700 and 12,500 in a simulation of 768 switches. They are probably for unicast frames, each of which is held for 500 ms and starts a relayed round every 38 ms.
+12,700 and 12,500 in a simulation of 768 switches. Four fifths of the requests are of searches that have not failed yet, because each sparse frame, unicast or broadcast, comes from another ingress.
+One sample of relays per round trip (`ablations/paced-relay-samples.patch`) took off a quarter, 8,100 to 6,000 with 256 switches, which is too little for a slower search. An ingress would have to learn from others that a whole site is lost.
 
 ## The fills of a starting switch
 

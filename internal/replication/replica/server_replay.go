@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 )
 
@@ -37,14 +39,33 @@ func (stream *stream) sendReplayStep() (isDone bool) {
 	s := p.server
 	stream.validateCursor()
 	s.output.reset()
-	for budget := replayScanCount * p.parameters.BulkBudget; budget > 0 && stream.skipUnmarked() && stream.eagerIndex < stream.replayEnd; stream.eagerIndex++ {
-		if budget--; stream.addEagerChange() {
-			budget -= replayScanCount
-		}
+	for index := range stream.listReplayed(stream.replayEnd, replayScanCount*p.parameters.BulkBudget) {
+		stream.addEagerChange(index)
 	}
 	stream.index = stream.eagerIndex
 	s.output.send(p.transport)
 	return stream.eagerIndex >= stream.replayEnd
+}
+
+// listReplayed advances eagerIndex towards end until budget is spent, and yields the indexes of the eager changes. It prefetches
+// their records, which isSendable reads.
+func (stream *stream) listReplayed(end uint64, budget int) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		s := stream.peer.server
+		var indexes []uint64
+		for ; budget > 0 && stream.skipUnmarked() && stream.eagerIndex < end; stream.eagerIndex++ {
+			s.outputCost++
+			if budget--; stream.isEager(s.log.get(stream.eagerIndex)) {
+				indexes, budget = append(indexes, stream.eagerIndex), budget-replayScanCount
+			}
+		}
+		getKey := func(position int) fabric.Key { return s.log.get(indexes[position]).address.Key }
+		for position, index := range indexes {
+			if s.PrefetchBatch(position, len(indexes), getKey); !yield(index) {
+				return
+			}
+		}
+	}
 }
 
 // holdMarker reports whether marker waits for the end of the replay.

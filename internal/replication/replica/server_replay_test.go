@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -46,4 +47,31 @@ func TestLongReplayTakesSeveralStepsAndPrecedesMarkers(t *testing.T) {
 	if counts := session.precedingCounts; len(counts) < 2 || slices.Min(counts) != changeCount || !slices.Equal(session.changes, f.records) {
 		t.Errorf("the cursor and the marker follow %v changes of %d, expected all", counts, len(session.changes))
 	}
+}
+
+// BenchmarkReplay replays the changes of a 6 s partition to a switch that imports a table of 5 million addresses.
+func BenchmarkReplay(b *testing.B) {
+	const addressCount, changeCount = 5_000_000, 30_000
+	f := newFanOutFixture(1)
+	s, random := f.server, rand.New(rand.NewPCG(1, 2))
+	newRecord := func(index int, sequence fabric.Sequence) *fabric.Address {
+		return &fabric.Address{Key: fabric.Key{VNI: fabric.VNI(1 + index%100), MAC: fabric.MAC(2<<40 + index)}, Rack: 1, Sequence: sequence}
+	}
+	for index := range addressCount {
+		record := newRecord(index, 1)
+		s.getOrCreate(record.VNI).Merge(record)
+	}
+	for range changeCount {
+		s.MergeAddress(f.now, newRecord(random.IntN(addressCount), 2))
+	}
+	session := f.sessions[0]
+	session.peer.OpenSession(session)
+	session.peer.SetImportsAll(true)
+	stream := &session.peer.stream
+	for b.Loop() {
+		session.changes, stream.index, stream.eagerIndex, stream.replayEnd, stream.markedFrom = session.changes[:0], 0, 0, s.log.count, s.log.count
+		for !stream.sendReplayStep() {
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(session.changes)), "ns/change")
 }

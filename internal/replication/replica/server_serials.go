@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -138,9 +139,9 @@ func (s *Server) deleteKnownRelays(records []fabric.Address, serials []serial) (
 // replayOwnChanges is stream.sendEagerChanges for a replay, which omits some. So each has its number, as a relay does.
 func (relays *relays) replayOwnChanges() (hasSent bool) {
 	s, st := relays.peer.server, &relays.peer.stream
-	for s.output.reset(); st.eagerIndex < s.log.count; st.eagerIndex++ {
-		s.outputCost++
-		if entry := s.log.get(st.eagerIndex); st.isEager(entry) && st.isSendable(st.eagerIndex, entry) {
+	s.output.reset()
+	for index := range st.listReplayed(s.log.count, math.MaxInt) {
+		if entry := s.log.get(index); st.isSendable(index, entry) {
 			relays.addRelay(entry)
 			hasSent = true
 		}
