@@ -215,8 +215,12 @@ func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabri
 	if index%table.PrefetchBatchSize != 0 {
 		return
 	}
+	end := min(keyCount, index+table.PrefetchBatchSize)
+	for next := index; next < end; next++ {
+		s.segments.PrefetchKey(getKey(next).VNI)
+	}
 	var prefetcher table.Prefetcher
-	for end := min(keyCount, index+table.PrefetchBatchSize); index < end; index++ {
+	for ; index < end; index++ {
 		key := getKey(index)
 		if segment := s.GetTable(key.VNI); segment != nil {
 			prefetcher.Add(segment, key.MAC)
