@@ -14,6 +14,8 @@ type Channel interface {
 	SendMarker(marker *wire.Marker)
 	// AcknowledgeMarker sends or offers everything that the peer lacks within scope, and then acknowledgement.
 	AcknowledgeMarker(acknowledgement *wire.MarkerAck, scope []fabric.VNI)
+	// HasSpentOutputBudget reports whether AcknowledgeMarker should wait for the next Advance, which is then due at once.
+	HasSpentOutputBudget() bool
 	// RevokeAnswers sends a Revocation.
 	RevokeAnswers()
 	// IsSegmentReconciled reports whether everything that the peer has offered of vni is merged.

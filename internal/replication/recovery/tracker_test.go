@@ -35,6 +35,7 @@ func (p *fakePeer) AcknowledgeMarker(acknowledgement *wire.MarkerAck, _ []fabric
 	p.answers = append(p.answers, *acknowledgement)
 }
 
+func (*fakePeer) HasSpentOutputBudget() bool          { return false }
 func (p *fakePeer) RevokeAnswers()                    { p.revocationCount++ }
 func (*fakePeer) IsSegmentReconciled(fabric.VNI) bool { return true }
 func (*fakePeer) IsReconciledUpTo(uint64) bool        { return true }

@@ -13,6 +13,32 @@ import (
 	"bilvane.example/evpn/internal/replication/table"
 )
 
+func TestEndOfARecoveryAnswersTheMarkersWithinTheOutputBudget(t *testing.T) {
+	const segmentCount, peerCount = 100, 8
+	tables := make([]table.Segment, segmentCount)
+	for index := range tables {
+		tables[index] = table.NewSegment(fabric.VNI(1 + index))
+		tables[index].Merge(&fabric.Address{Key: fabric.Key{VNI: fabric.VNI(1 + index), MAC: 2 << 40}, Rack: 1, Sequence: 1})
+	}
+	f, parameters := &meshFixture{TB: t, now: testStart}, *tuning.GetDefaults()
+	parameters.OutputBudget = segmentCount
+	empty := f.addServer(&parameters)
+	for range peerCount {
+		f.connect(f.addServer(tuning.GetDefaults(), tables...), empty)
+	}
+	for range 1000 {
+		if f.runStep(64); empty.outputCost >= 2*parameters.OutputBudget {
+			t.Fatalf("one step has offered %d tenant segments, expected under %d", empty.outputCost, 2*parameters.OutputBudget)
+		}
+	}
+	for index, s := range f.servers {
+		if !s.Tracker.HasRecovered() {
+			t.Errorf("server %d has not recovered", index)
+		}
+	}
+	f.requireEqualTables(tables...)
+}
+
 // BenchmarkEmptyReflector loads the tenant segments of the target, with a tenth of its addresses, from 47 reflectors that share one table.
 // The metric empty-ms is the time of the empty one alone.
 func BenchmarkEmptyReflector(b *testing.B) {

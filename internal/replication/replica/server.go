@@ -245,11 +245,14 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue
 	s.updateReadiness()
 	s.requestRelays(now)
-	hasWork = s.reviewDelegations() || s.backlogCost >= backlogBudget || hasWork
+	hasWork = s.reviewDelegations() || s.backlogCost >= backlogBudget || s.HasSpentOutputBudget() || hasWork
 	hasWork = s.advanceScope(now) || s.isReadinessDue || hasWork
 	s.retention.advanceWatermark(now)
 	return s.retention.collectTombstones(now) || hasWork || isReplaying
 }
+
+// HasSpentOutputBudget implements recovery.Channel.
+func (p *Peer) HasSpentOutputBudget() bool { return p.server.HasSpentOutputBudget() }
 
 // updateReadiness tells a few switches per call that the table is complete, because each is offered all its tenant segments first.
 func (s *Server) updateReadiness() {
