@@ -237,7 +237,7 @@ func sortImports(imports []*Import, multiplier fabric.VNI) []*Import {
 	for index, imported := range imports {
 		keys[index] = uint64(imported.VNI()*multiplier)<<32 | uint64(index)
 	}
-	slices.Sort(keys)
+	table.SortKeys(keys, 32)
 	for index, key := range keys {
 		imports[index] = unsorted[uint32(key)]
 	}
@@ -288,39 +288,42 @@ func (c *Client) CollectTombstones() {
 				vnis = append(vnis, imported.VNI())
 			}
 		}
-		slices.Sort(vnis)
+		table.SortKeys(vnis, 0)
 		return vnis
 	}
-	c.collection.advance(c.watermark, c.config.Parameters.CollectionBudget, listVNIs, func(vni fabric.VNI) int {
-		return c.collectSegment(vni, c.collection.watermark)
+	c.collection.advance(c.watermark, c.config.Parameters.CollectionBudget, listVNIs, func(vni fabric.VNI, start table.Position, budget int) (int, table.Position) {
+		return c.collectSegment(vni, c.collection.watermark, start, budget)
 	})
 }
 
-// collectSegment returns the size of the table that it has scanned.
-func (c *Client) collectSegment(vni fabric.VNI, watermark fabric.Timestamp) (cost int) {
+// collectSegment has the start, budget and results of the argument of collection.advance. The bindings follow the last address.
+func (c *Client) collectSegment(vni fabric.VNI, watermark fabric.Timestamp, start table.Position, budget int) (cost int, next table.Position) {
 	imported := c.host.FindImport(vni)
 	if imported == nil || c.isBehind(imported) {
 		// A table that is behind may have the only tombstone of an address that the reflectors have restored.
-		return 0
+		return 0, 0
 	}
 	cost = getScanCost(&imported.Segment)
-	imported.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool {
+	next = imported.DeleteTombstonesFunc(start, budget, func(record *fabric.Address, _ bool) bool {
 		isCollected := record.IsCollectable(watermark)
 		if isCollected {
 			imported.keepResolved(record)
 		}
 		return isCollected
 	})
+	if next != 0 {
+		return cost, next
+	}
 	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool {
 		return imported.IsBindingCollectable(record, watermark) && (record.IsWithdrawn() || imported.IsResolved(record.MAC))
 	})
-	return cost
+	return cost, 0
 }
 
 func (c *Client) getIncarnation() wire.Incarnation { return wire.Incarnation(c.config.Seed<<16 | 1) }
 
 // importBudget bounds the imports that one step of the loop reviews, or requests from a peer.
-const importBudget = 1 << 12
+const importBudget = 1 << 11
 
 // clientBacklog tells which queues the last Advance has not emptied.
 type clientBacklog struct{ hasLookups, hasReviews, hasRepairs bool }

@@ -81,8 +81,8 @@ func (f *Feed) Remove() {
 	for _, other := range c.feeds {
 		other.diverged &^= f.bit
 	}
+	f.unconfirmAll()
 	for imported := range c.host.ListImports() {
-		c.setConfirmed(imported, f.bit, false)
 		imported.subscribed &^= f.bit
 	}
 	for _, imported := range c.lookups.imports {
@@ -94,12 +94,13 @@ func (f *Feed) Remove() {
 func (f *Feed) OpenSession(now fabric.Instant, transport Transport) {
 	c := f.client
 	var follow wire.Follow
+	var verifiedAt fabric.Timestamp
 	for imported := range c.host.ListImports() {
-		if imported.subscribed&f.bit != 0 {
+		if verifiedAt = max(verifiedAt, imported.verifiedAt); imported.subscribed&f.bit != 0 {
 			follow.VNIs = append(follow.VNIs, imported.VNI())
 		}
 	}
-	if slices.Sort(follow.VNIs); len(follow.VNIs) > 0 {
+	if table.SortKeys(follow.VNIs, 0); len(follow.VNIs) > 0 {
 		transport.Send(&follow)
 	}
 	if c.config.Policy.Threshold != 0 {
@@ -107,7 +108,7 @@ func (f *Feed) OpenSession(now fabric.Instant, transport Transport) {
 	}
 	f.transport, f.statedWatermark = transport, c.watermark
 	transport.Send(&wire.Introduction{
-		Incarnation: c.getIncarnation(), Uptime: now.Sub(f.addedAt), Watermark: c.watermark, SwitchVerifiedAt: c.findLatestVerification(), Cursor: f.cursor,
+		Incarnation: c.getIncarnation(), Uptime: now.Sub(f.addedAt), Watermark: c.watermark, SwitchVerifiedAt: verifiedAt, Cursor: f.cursor,
 	})
 }
 
@@ -333,9 +334,7 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 		for _, vni := range slices.Sorted(maps.Keys(f.pulls)) {
 			f.addRequest(vni, repairRequest)
 		}
-		for imported := range f.client.host.ListImports() {
-			f.client.setConfirmed(imported, f.bit, false)
-		}
+		f.unconfirmAll()
 	}
 	f.client.isReviewDue = true
 	f.client.mergeWatermark(introduction.Watermark)

@@ -16,7 +16,7 @@ const (
 	// Beyond maxAbsentCount, an import forgets its resolved MACs without a record, or its resolved IPs beyond one per record.
 	maxAbsentCount = 1 << 14
 	// One Advance asks for or resolves at most lookupBudget keys. A partial answer has every address of the switch's racks.
-	lookupBudget = 1 << 10
+	lookupBudget = 1 << 9
 )
 
 // lookupKey is an IP unless that is zero, and else a MAC.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -104,7 +105,7 @@ func (c *Client) Advance(now fabric.Instant) {
 		c.verification = verification{}
 	}
 	for _, f := range c.feeds {
-		f.requestHidden(c.watermark, func(vni fabric.VNI) { c.collectSegment(vni, c.watermark) })
+		f.requestHidden(c.watermark, func(vni fabric.VNI) { c.collectSegment(vni, c.watermark, 0, math.MaxInt) })
 	}
 	if window := c.config.Parameters.JoinWindow; len(c.unasked) > 0 && c.findFeedBelowWindow(2) != nil {
 		count := min(len(c.unasked), window*len(c.feeds))
@@ -123,6 +124,9 @@ func (c *Client) Advance(now fabric.Instant) {
 	c.advanceLookups(now)
 }
 
+// One review starts no further commit after commitBudget records. One of the switch's own racks may end a task, and counts as localRecordCost more.
+const commitBudget, localRecordCost = 1 << 15, 16
+
 func (c *Client) reviewStaged(now fabric.Instant) {
 	reviewed, isContinued := c.changed, c.backlog.hasReviews
 	if !isContinued && (c.isReviewDue || c.reviewAt != 0 && now >= c.reviewAt) {
@@ -139,7 +143,12 @@ func (c *Client) reviewStaged(now fabric.Instant) {
 	if c.backlog.hasReviews {
 		reviewed, c.changed = reviewed[:importBudget], reviewed[importBudget:]
 	}
-	for _, imported := range reviewed {
+	budget := commitBudget
+	for index, imported := range reviewed {
+		if budget <= 0 {
+			c.changed, c.backlog.hasReviews = slices.Concat(reviewed[index:], c.changed), true
+			return
+		}
 		st := imported.staging
 		if st == nil || c.isFilling(imported) && c.isFillSuspended(st) {
 			continue
@@ -148,6 +157,7 @@ func (c *Client) reviewStaged(now fabric.Instant) {
 			st.reportedAt = 0
 		} else if !imported.isComplete || !c.reportLacking(now, imported, choice.preferred) {
 			c.commitStaging(now, imported)
+			budget -= imported.CountRecords() + localRecordCost*imported.CountTracked()
 			continue
 		}
 		c.requestCopies(imported, choice)

@@ -43,11 +43,17 @@ func listAddresses(s *table.Segment, isSelected func(*fabric.Address) bool) []fa
 	return records
 }
 
+// listUnstaged is listAddresses for the records of imported that its staged copy lacks, or has in another version.
+func (imported *Import) listUnstaged(isSelected func(*fabric.Address) bool) []fabric.Address {
+	records := imported.AppendRecords(nil, imported.ListDiffering(&imported.staging.table))
+	return slices.DeleteFunc(records, func(record fabric.Address) bool { return !isSelected(&record) })
+}
+
 // listLacking returns the old records of imported that its staged copy lacks.
 func (c *Client) listLacking(imported *Import) wire.Records {
 	staged := &imported.staging.table
 	return wire.Records{
-		Addresses: listAddresses(&imported.Segment, func(record *fabric.Address) bool {
+		Addresses: imported.listUnstaged(func(record *fabric.Address) bool {
 			return isOldAddress(record, c.watermark) && !(&unverifiedAddress{*record}).compareWith(staged).isCurrent()
 		}),
 		Bindings: slices.DeleteFunc(slices.Clone(imported.Bindings.List()), func(record fabric.Binding) bool {
@@ -152,8 +158,11 @@ func (c *Client) finishSweep(now fabric.Instant, imported *Import) {
 }
 
 func (c *Client) replaceHiddenAddresses(now fabric.Instant, imported *Import) {
+	if imported.CountTombstones() == 0 {
+		return
+	}
 	staged := &imported.staging.table
-	c.replaceAddresses(now, imported, listAddresses(&imported.Segment, func(record *fabric.Address) bool {
+	c.replaceAddresses(now, imported, imported.listUnstaged(func(record *fabric.Address) bool {
 		if !record.IsCollectable(c.watermark) {
 			return false
 		}
@@ -172,7 +181,7 @@ func (c *Client) replaceAddresses(now fabric.Instant, imported *Import, records 
 		isRemoved[records[index].MAC] = true
 		imported.keepResolved(&records[index])
 	}
-	imported.DeleteFunc(func(record *fabric.Address, _ bool) bool { return isRemoved[record.MAC] })
+	imported.DeleteRecords(isRemoved)
 	for index := range records {
 		removed := &records[index]
 		staged, isKnown := imported.staging.table.Get(removed.MAC)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -314,20 +315,25 @@ func (retention *retention) collectTombstones(now fabric.Instant) (hasWork bool)
 	s := retention.server
 	c, watermark := &retention.collection, retention.watermark
 	for _, p := range s.reflectors {
-		if p.requestHidden(watermark, func(vni fabric.VNI) { retention.collectSegment(now, s.segments.Get(vni), watermark) }) {
+		if p.requestHidden(watermark, func(vni fabric.VNI) { retention.collectSegment(now, s.segments.Get(vni), watermark, 0, math.MaxInt) }) {
 			s.hasRequests, hasWork = true, true
 		}
 	}
-	return c.advance(watermark, s.config.Parameters.CollectionBudget, s.ListVNIs, func(vni fabric.VNI) int {
+	return c.advance(watermark, s.config.Parameters.CollectionBudget, s.ListVNIs, func(vni fabric.VNI, start table.Position, budget int) (int, table.Position) {
 		segment := s.segments.Get(vni)
 		cost := getScanCost(&segment.Segment)
-		retention.collectSegment(now, segment, c.watermark)
+		next := retention.collectSegment(now, segment, c.watermark, start, budget)
 		s.deleteIfUnused(segment)
-		return cost
+		return cost, next
 	}) || hasWork
 }
 
-func (retention *retention) collectSegment(now fabric.Instant, segment *serverSegment, watermark fabric.Timestamp) {
-	segment.DeleteTombstonesFunc(retention.makeDeleter(now, func(record *fabric.Address) bool { return record.IsCollectable(watermark) }))
+// collectSegment has the start, budget and result of table.Segment.DeleteTombstonesFunc. The bindings follow the last address.
+func (retention *retention) collectSegment(now fabric.Instant, segment *serverSegment, watermark fabric.Timestamp, start table.Position, budget int) (next table.Position) {
+	isCollectable := func(record *fabric.Address) bool { return record.IsCollectable(watermark) }
+	if next = segment.DeleteTombstonesFunc(start, budget, retention.makeDeleter(now, isCollectable)); next != 0 {
+		return next
+	}
 	segment.DeleteBindingsFunc(retention.makeBindingDeleter(func(record *fabric.Binding) bool { return segment.IsBindingCollectable(record, watermark) }))
+	return 0
 }

@@ -50,15 +50,22 @@ func (l *link) admitBinding(s *table.Segment, record *fabric.Binding, watermark 
 type collection struct {
 	watermark fabric.Timestamp
 	remaining []fabric.VNI
+	// position is within the first of remaining.
+	position table.Position
 }
 
-// advance runs one step, and reports whether another is due. collect returns the size of the table that it scanned.
-func (c *collection) advance(watermark fabric.Timestamp, budget int, listVNIs func() []fabric.VNI, collect func(fabric.VNI) int) bool {
+// advance runs one step, and reports whether another is due. collect scans about budget records from start on. It returns
+// the size of the table, and the start of its next call or else zero.
+func (c *collection) advance(watermark fabric.Timestamp, budget int, listVNIs func() []fabric.VNI, collect func(vni fabric.VNI, start table.Position, budget int) (int, table.Position)) bool {
 	if len(c.remaining) == 0 && c.watermark < watermark {
 		c.watermark, c.remaining = watermark, listVNIs()
 	}
-	for ; len(c.remaining) > 0 && budget > 0; c.remaining = c.remaining[1:] {
-		budget -= segmentCost + collect(c.remaining[0])
+	for unspent := budget; len(c.remaining) > 0 && unspent > 0; c.remaining = c.remaining[1:] {
+		var cost int
+		if cost, c.position = collect(c.remaining[0], c.position, budget); c.position != 0 {
+			break
+		}
+		unspent -= segmentCost + cost
 	}
 	return len(c.remaining) > 0
 }

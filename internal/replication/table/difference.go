@@ -107,12 +107,19 @@ func (s *Segment) AppendRange(records []fabric.Address, first, last fabric.MAC) 
 
 // ListDiffering returns, in the order of the table, the MACs of the records of s that other lacks or has in another version.
 func (s *Segment) ListDiffering(other *Segment) (macs []fabric.MAC) {
-	for _, b := range s.buckets {
-		for position := range b.entries {
-			other.prefetchBatch(position, len(b.entries), func(index int) uint64 { return b.entries[index].getHash() })
-			e := &b.entries[position]
-			if found, index, isFound := other.search(e.getHash()); !isFound || other.computeDigest(&found.entries[index]) != s.computeDigest(e) {
-				macs = append(macs, e.getMAC())
+	rangeCount := min(len(s.buckets), len(other.buckets))
+	for index := range rangeCount {
+		scope := Range{}.GetPart(index, rangeCount)
+		if s.ComputeRangeDigest(scope) == other.ComputeRangeDigest(scope) {
+			continue
+		}
+		for _, b := range s.getBuckets(scope) {
+			for position := range b.entries {
+				other.prefetchBatch(position, len(b.entries), func(index int) uint64 { return b.entries[index].getHash() })
+				e := &b.entries[position]
+				if found, index, isFound := other.search(e.getHash()); !isFound || other.computeDigest(&found.entries[index]) != s.computeDigest(e) {
+					macs = append(macs, e.getMAC())
+				}
 			}
 		}
 	}

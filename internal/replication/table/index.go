@@ -3,7 +3,6 @@ package table
 import (
 	"iter"
 	"math/rand/v2"
-	"slices"
 )
 
 const minIndexSize = 8
@@ -94,12 +93,17 @@ func (x *Index[Key, Value]) Values() iter.Seq[*Value] {
 
 // ListKeys returns the keys in ascending order.
 func (x *Index[Key, Value]) ListKeys() []Key {
-	keys := make([]Key, 0, x.count)
+	return x.AppendKeysFunc(make([]Key, 0, x.count), func(Key) bool { return true })
+}
+
+// AppendKeysFunc appends the keys for which isMatch is true, in ascending order. It reads no value.
+func (x *Index[Key, Value]) AppendKeysFunc(keys []Key, isMatch func(Key) bool) []Key {
+	start := len(keys)
 	for _, slot := range x.slots {
-		if slot.value != nil {
+		if slot.value != nil && isMatch(slot.key) {
 			keys = append(keys, slot.key)
 		}
 	}
-	slices.Sort(keys)
+	SortKeys(keys[start:], 0)
 	return keys
 }

@@ -315,9 +315,31 @@ func (s *Segment) shrinkDirectory() {
 	s.fillBuckets(entries)
 }
 
-// DeleteTombstonesFunc is DeleteFunc for the tombstones only. It unpacks only the buckets that have one.
-func (s *Segment) DeleteTombstonesFunc(shouldDelete func(address *fabric.Address, isMarked bool) bool) {
-	for index, remaining := 0, s.tombstoneCount; remaining > 0; index++ {
+// DeleteRecords removes the records of macs. It visits only their buckets.
+func (s *Segment) DeleteRecords(macs map[fabric.MAC]bool) {
+	isVisited := map[int]bool{}
+	for mac := range macs {
+		if index := s.getBucketIndex(hashMAC(mac)); !isVisited[index] {
+			isVisited[index] = true
+			s.deleteEntries(&s.buckets[index], func(address *fabric.Address, _ bool) bool { return macs[address.MAC] })
+		}
+	}
+	s.shrinkDirectory()
+	s.limitTracked()
+}
+
+// Position is that of a pass over a table that may change meanwhile. Zero is the start.
+type Position uint64
+
+// DeleteTombstonesFunc is DeleteFunc for the tombstones among about budget records from start on. It unpacks only the
+// buckets that have one. next is the start of the next call, or zero at the end of the table.
+func (s *Segment) DeleteTombstonesFunc(start Position, budget int, shouldDelete func(address *fabric.Address, isMarked bool) bool) (next Position) {
+	for index, remaining := s.getBucketIndex(uint64(start)), s.tombstoneCount; remaining > 0 && index < len(s.buckets); index++ {
+		if budget <= 0 {
+			next = Position(index) << (hashBits - s.bits)
+			break
+		}
+		budget -= len(s.buckets[index].entries)
 		b, previous := &s.buckets[index], remaining
 		for position := range b.entries {
 			if b.entries[position].isWithdrawn() {
@@ -332,6 +354,7 @@ func (s *Segment) DeleteTombstonesFunc(shouldDelete func(address *fabric.Address
 	}
 	s.shrinkDirectory()
 	s.limitTracked()
+	return next
 }
 
 // VisitLive calls visit for each live record, in hash order.

@@ -35,7 +35,7 @@ func (f *subsetFixture) mergeRecords(count int) {
 func (f *subsetFixture) changeSource() {
 	switch f.random.IntN(40) {
 	case 0:
-		f.source.DeleteTombstonesFunc(func(*fabric.Address, bool) bool { return true })
+		f.source.DeleteTombstonesFunc(0, f.macCount, func(*fabric.Address, bool) bool { return true })
 	case 1:
 		// The directory shrinks, and grows again in the next case.
 		f.source.DeleteFunc(func(*fabric.Address, bool) bool { return f.random.IntN(20) > 0 })
@@ -129,5 +129,38 @@ func TestListDifferingEqualsAComparisonOfRecords(t *testing.T) {
 	}
 	if actual := f.source.ListDiffering(previous); len(expected) == 0 || !slices.Equal(actual, expected) {
 		t.Errorf("%d records differ, expected %d", len(actual), len(expected))
+	}
+}
+
+func TestCollectionInStepsMissesNoEarlierTombstone(t *testing.T) {
+	for seed := range uint64(50) {
+		f := subsetFixture{random: rand.New(rand.NewPCG(seed, 2)), source: NewSegment(testVNI), macCount: 6000}
+		f.mergeRecords(f.macCount / 2)
+		watermark, stepCount := f.sequence, 0
+		isOld := func(record *fabric.Address) bool { return record.IsWithdrawn() && record.Sequence <= watermark }
+		for position := Position(0); stepCount == 0 || position != 0; stepCount++ {
+			position = f.source.DeleteTombstonesFunc(position, 100, func(record *fabric.Address, _ bool) bool { return isOld(record) })
+			// These split the directory, or shrink it.
+			if f.mergeRecords(200); seed%2 == 0 && stepCount == 5 {
+				f.source.DeleteFunc(func(*fabric.Address, bool) bool { return f.random.IntN(20) > 0 })
+			}
+		}
+		if stepCount <= 5 || f.source.ContainsFunc(isOld) {
+			t.Fatalf("seed %d: after %d steps an old tombstone remains: %t, expected none after more than 5", seed, stepCount, f.source.ContainsFunc(isOld))
+		}
+	}
+}
+
+func TestDeleteRecordsEqualsDeleteFunc(t *testing.T) {
+	f := subsetFixture{random: rand.New(rand.NewPCG(1, 2)), source: NewSegment(testVNI), macCount: 3000}
+	f.mergeRecords(f.macCount)
+	expected, macs := buildSegment(listDifferences(&f.source, nil)), map[fabric.MAC]bool{}
+	for range 100 {
+		macs[fabric.MAC(f.random.IntN(f.macCount))] = true
+	}
+	f.source.DeleteRecords(macs)
+	expected.DeleteFunc(func(record *fabric.Address, _ bool) bool { return macs[record.MAC] })
+	if !slices.Equal(listDifferences(&f.source, nil), listDifferences(expected, nil)) || f.source.GetDigest() != expected.GetDigest() {
+		t.Errorf("%d records remain, expected %d", f.source.CountRecords(), expected.CountRecords())
 	}
 }

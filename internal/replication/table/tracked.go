@@ -83,8 +83,13 @@ func (s *Segment) limitTracked() {
 	s.limitRackIndex()
 }
 
-// CountTracked returns the number of records that AppendTracked appends.
-func (s *Segment) CountTracked() int { return s.tracked.count }
+// CountTracked returns the number of records that AppendTracked appends, or zero before TrackRacks.
+func (s *Segment) CountTracked() int {
+	if s.tracked == nil {
+		return 0
+	}
+	return s.tracked.count
+}
 
 // AppendTracked is AppendAtRacks for the racks of TrackRacks, and visits no other record.
 func (s *Segment) AppendTracked(records []fabric.Address) []fabric.Address {
