@@ -1,6 +1,8 @@
 package reflector
 
 import (
+	"math/bits"
+
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/replication/table"
@@ -52,16 +54,28 @@ func (t *addressIndex) addToCount(rack fabric.RackID, key fabric.Key, delta int3
 	}
 }
 
+// recordsPerCachedRack sizes the cache of addTable.
+const recordsPerCachedRack = 64
+
 // addTable is addToCount for each live address of segment, with one change per rack.
 func (t *addressIndex) addTable(segment *table.Segment) {
 	racks := make([]fabric.RackID, 0, 16)
+	// A search of byRack mispredicts a branch for most records. This direct-mapped cache rarely does.
+	type cachedRack struct {
+		id    fabric.RackID
+		index *rackIndex
+	}
+	cache := make([]cachedRack, 1<<bits.Len(uint(segment.CountLive()/recordsPerCachedRack)))
 	segment.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
 		if mac == packet.GetRackMAC(rack) {
 			t.addToCount(rack, fabric.Key{VNI: segment.VNI(), MAC: mac}, 1)
 			return
 		}
-		index := t.getRack(rack)
-		if index.unaddedCount++; index.unaddedCount == 1 {
+		cached := &cache[int(rack)&(len(cache)-1)]
+		if cached.id != rack {
+			*cached = cachedRack{rack, t.getRack(rack)}
+		}
+		if cached.index.unaddedCount++; cached.index.unaddedCount == 1 {
 			racks = append(racks, rack)
 		}
 	})

@@ -64,7 +64,7 @@ type recipientIndex struct {
 }
 
 type segmentRecipients struct {
-	// filtered has the switches with a keyFilter.
+	// subscribers omits the switches of importsAll. filtered has the switches with a keyFilter.
 	subscribers, filtered bitSet
 }
 
@@ -83,6 +83,15 @@ func (x *recipientIndex) getOrCreate(vni fabric.VNI) *segmentRecipients {
 		x.bySegment.Set(vni, recipients)
 	}
 	return recipients
+}
+
+func (x *recipientIndex) setSubscriber(vni fabric.VNI, slot uint32, isSubscriber bool) {
+	if subscribers := &x.getOrCreate(vni).subscribers; isSubscriber {
+		subscribers.add(slot)
+	} else {
+		subscribers.remove(slot)
+		x.deleteIfEmpty(vni)
+	}
 }
 
 func (x *recipientIndex) deleteIfEmpty(vni fabric.VNI) {
@@ -163,23 +172,34 @@ func (stream *stream) subscribe(vni fabric.VNI) {
 	p := stream.peer
 	if segment := p.server.getOrCreate(vni); !p.isReflector && !p.subscriptions.contains(segment.ordinal) {
 		p.subscriptions.add(segment.ordinal)
-		p.server.recipients.getOrCreate(vni).subscribers.add(p.slot)
-		stream.markSegment(segment)
+		if !p.ImportsAll {
+			p.server.recipients.setSubscriber(vni, p.slot, true)
+			stream.markSegment(segment)
+		}
 	}
 }
 
 func (stream *stream) unsubscribe(segment *serverSegment) {
-	if p, x := stream.peer, &stream.peer.server.recipients; p.subscriptions.contains(segment.ordinal) {
-		p.subscriptions.remove(segment.ordinal)
-		x.getOrCreate(segment.VNI()).subscribers.remove(p.slot)
-		x.deleteIfEmpty(segment.VNI())
+	if p := stream.peer; p.subscriptions.contains(segment.ordinal) {
+		if p.subscriptions.remove(segment.ordinal); !p.ImportsAll {
+			p.server.recipients.setSubscriber(segment.VNI(), p.slot, false)
+		}
 	}
 }
 
 func (stream *stream) unsubscribeAll() {
 	p := stream.peer
-	for ordinal := range slices.Clone(p.subscriptions).listMembers() {
-		stream.unsubscribe(p.server.byOrdinal[ordinal])
+	if !p.ImportsAll {
+		stream.indexSubscriptions(false)
+	}
+	p.subscriptions = nil
+}
+
+// indexSubscriptions adds every subscription of the peer to recipientIndex.bySegment, or removes it.
+func (stream *stream) indexSubscriptions(isIndexed bool) {
+	p := stream.peer
+	for ordinal := range p.subscriptions.listMembers() {
+		p.server.recipients.setSubscriber(p.server.byOrdinal[ordinal].VNI(), p.slot, isIndexed)
 	}
 }
 
@@ -218,6 +238,9 @@ func (p *Peer) SetRacks(racks ...fabric.RackID) {
 
 // SetImportsAll sets ImportsAll of a switch.
 func (p *Peer) SetImportsAll(importsAll bool) {
+	if importsAll != p.ImportsAll {
+		p.stream.indexSubscriptions(!importsAll)
+	}
 	p.ImportsAll = importsAll
 	if slots := &p.server.recipients.importsAll; importsAll {
 		slots.add(p.slot)
