@@ -134,6 +134,9 @@ func (*Readiness) isMessage()        {}
 
 const segmentDigestLength = 15
 
+// MaxOfferLength is the number of tenant segments in one message of an Offer.
+const MaxOfferLength = maxPayloadLength / segmentDigestLength
+
 func (output writer) putTimestamp(value fabric.Timestamp) writer {
 	return output.putInteger(uint64(value), 8)
 }
@@ -144,7 +147,7 @@ func (output writer) putCursor(cursor Cursor) writer {
 
 // putDigests takes nil for delegated unless kind is subtypeDelegatedOffer.
 func (output writer) putDigests(kind subtype, delegated *DelegatedOffer, offer *Offer) writer {
-	for segments := range slices.Chunk(offer.Segments, maxPayloadLength/segmentDigestLength) {
+	for segments := range slices.Chunk(offer.Segments, MaxOfferLength) {
 		if output = output.begin(kind); delegated != nil {
 			output = output.putInteger(uint64(delegated.Holder), 4).putInteger(uint64(delegated.Incarnation), 8)
 		}

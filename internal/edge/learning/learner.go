@@ -58,8 +58,7 @@ func InitLearner(learner *Learner, d *device.Device, localLinks *links.Set, sele
 
 // Advance sends the probes that are due, and returns the next deadline.
 func (learner *Learner) Advance(now fabric.Instant) fabric.Instant {
-	learner.aging.advanceAging(now)
-	deadline := min(learner.runTasks(now), learner.neighborCache.announceOwnerChanges(now))
+	deadline := min(learner.aging.advanceAging(now), learner.runTasks(now), learner.neighborCache.announceOwnerChanges(now))
 	learner.neighborCache.advanceBindings(now)
 	learner.advertiseStaticSegments(now)
 	return deadline
