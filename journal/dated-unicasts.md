@@ -31,5 +31,5 @@ A multicast already had that date and that rule. A tunneled unicast had two unus
 | The next tenant arrives within 500 ms of the frame's sending | **no design closes all of it.** To the fabric, the next tenant's VM is the same as a restarted one, and two machines can order a send and an attach only to within their clocks' error. A tighter bound costs first replies |
 | A frame from a third-party switch | **cannot be closed here:** VXLAN has no send time |
 | A frame that the underlay holds for over 34 s | the date has 16 bits. A switch that was paused that long drops [the frames that may be old](bugs/resumed-switch-drops-unicasts.md) for a second |
-| The ingress or the last rack has just restarted, and has no fabric time | dropping undated frames would break the forwarding of a cut-off node |
+| The ingress has just restarted and has no fabric time, or neither the egress nor its rack has | dropping undated frames would break the forwarding of a cut-off node |
 | A frame in the socket of a paused rack process | no leak: that process reads its socket before it can complete a detach and an attach, and the date covers it too |

@@ -74,7 +74,7 @@ func isGuestARP(p *packet.Packet, arp *packet.ARP) bool {
 // forwardWithoutLearning handles a frame of a rack that cannot wait for the whole table. Each of its VMs would look new.
 func (s *Switch) forwardWithoutLearning(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	tenant, destination := s.tenants.Join(now, p.VNI), packet.GetDestination(p.Frame)
-	if s.tenants.PrioritizeJoin(tenant); s.neighborCache.ReturnFrame(l, p) {
+	if s.tenants.PrioritizeJoin(tenant); s.neighborCache.ReturnFrame(now, l, p) {
 		return
 	}
 	arp, isARP := packet.DecodeARP(p.Frame)

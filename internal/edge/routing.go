@@ -42,7 +42,7 @@ func (s *Switch) receiveGatewayFrame(now fabric.Instant, l *links.Link, source f
 			return true
 		}
 	}
-	if !isClaim && !s.neighborCache.ReturnFrame(l, p) && !isResolution {
+	if !isClaim && !s.neighborCache.ReturnFrame(now, l, p) && !isResolution {
 		s.router.RouteFrame(now, l, p)
 	}
 	return true

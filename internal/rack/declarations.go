@@ -50,8 +50,8 @@ func (rack *rack) needsReview(source *vm, frame []byte) bool {
 	return len(rack.ports.byVNI[source.key.VNI]) > 1 && rack.bestPreference == preferenceActive && refusal == ""
 }
 
-// deliverOnBehalf delivers a frame from a switch as if the port of its source had sent it.
-func (prober *prober) deliverOnBehalf(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
+// deliverOnBehalf delivers a frame from a switch as if the port of its source had sent it at sentAt.
+func (prober *prober) deliverOnBehalf(now, sentAt fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
 	ingress := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}]
 	if ingress == nil && rack.vms.findActive(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}) == nil {
 		// The other ports may be those of the next tenant.
@@ -61,7 +61,7 @@ func (prober *prober) deliverOnBehalf(now fabric.Instant, rack *rack, vni fabric
 		ingress = ingress.backup
 	}
 	if target, isTaken := rack.findTarget(vni, frame); isTaken {
-		prober.host.bridge.deliverLocally(now, now, rack, vni, ingress, target, frame)
+		prober.host.bridge.deliverLocally(now, sentAt, rack, vni, ingress, target, frame)
 	}
 }
 
@@ -73,7 +73,7 @@ func (prober *prober) repeatReviews(now fabric.Instant, rack *rack, changed *lin
 		case rack.needsReview(source, review.frame):
 			prober.host.bridge.sendLinkFrame(now, rack, source, review.frame, originPortRepeated)
 		default:
-			prober.deliverOnBehalf(now, rack, review.vni, review.frame)
+			prober.deliverOnBehalf(now, now, rack, review.vni, review.frame)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package rack
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -135,10 +136,16 @@ func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, in
 	bridge.host.counters.FramesReceived++
 	link.traffic.CountReceived(len(input.Frame))
 	vni, frame := input.VNI, input.Frame
+	if input.IsFromPort && link.reviews.recordReturn(now, vni, frame) {
+		return
+	}
+	age := rack.getFrameAge(now, link, input.LastSeen.SeenAt)
+	if rack.precedesPort(now, input, age) {
+		bridge.host.counters.BeforeAttach++
+		return
+	}
 	if input.IsFromPort {
-		if isDuplicate := link.reviews.recordReturn(now, vni, frame); !isDuplicate {
-			bridge.host.prober.deliverOnBehalf(now, rack, vni, frame)
-		}
+		bridge.host.prober.deliverOnBehalf(now, now.Add(-age), rack, vni, frame)
 		return
 	}
 	isRouted, isAdmitted := rack.admitFrame(vni, frame)
@@ -146,15 +153,10 @@ func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, in
 		bridge.host.counters.WrongNetwork++
 		return
 	}
-	if rack.precedesPort(now, input) {
-		bridge.host.counters.BeforeAttach++
-		return
-	}
 	if len(rack.ports.byKey) > 0 {
 		bridge.host.prober.yieldVirtualMAC(now, rack, vni, frame)
 	}
-	delivery := Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame}
-	delivery.age = rack.getFrameAge(now, link, packet.SendTime(input.LastSeen.SeenAt))
+	delivery := Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame, age: age}
 	if isRouted || !packet.IsProbe(frame) {
 		bridge.deliverFrame(now, rack, delivery, input.CopyID)
 		return
@@ -168,13 +170,9 @@ func (bridge *bridge) handleFrame(now fabric.Instant, rack *rack, link *link, in
 	bridge.host.receive(now, delivery)
 }
 
-// precedesPort reports whether input is a unicast from before the attach of its destination, which may be the next tenant of the VNI.
-func (rack *rack) precedesPort(now fabric.Instant, input *packet.Packet) bool {
-	if input.LastSeen.SeenAt == 0 {
-		return false
-	}
-	age := packet.SendTime(input.LastSeen.SeenAt).GetAge(rack.holdover.Read(now)) - packet.MaxSendTimeError
-	if age <= 0 {
+// precedesPort reports whether input, which was sent age ago, is a unicast from before the attach of its destination, which may be the next tenant of the VNI.
+func (rack *rack) precedesPort(now fabric.Instant, input *packet.Packet, age time.Duration) bool {
+	if age -= packet.MaxSendTimeError; age <= 0 {
 		return false
 	}
 	port := rack.ports.byKey[fabric.Key{VNI: input.VNI, MAC: packet.GetDestination(input.Frame)}]
@@ -184,14 +182,15 @@ func (rack *rack) precedesPort(now fabric.Instant, input *packet.Packet) bool {
 // unknownFrameAge exceeds any age that a packet.SendTime can express.
 const unknownFrameAge = time.Minute
 
-// getFrameAge returns how long ago a frame from link was sent. A restarted process has no fabric time, but a frame from a link
-// that is not up yet was sent to its predecessor, and may have waited in the switch for any time.
-func (rack *rack) getFrameAge(now fabric.Instant, link *link, sent packet.SendTime) time.Duration {
+// getFrameAge returns how long ago a frame from link was sent. A restarted process has no fabric time, and takes that of the switch.
+// A frame from a link that is not up yet was sent to its predecessor, and may have waited for any time.
+func (rack *rack) getFrameAge(now fabric.Instant, link *link, sendTimes fabric.Timestamp) time.Duration {
+	sent, forwardedAt := packet.DecodeSendTimes(sendTimes)
 	fabricTime := rack.holdover.Read(now)
 	if sent != 0 && fabricTime == 0 && !link.session.IsUp() {
 		return unknownFrameAge
 	}
-	return sent.GetAge(fabricTime)
+	return sent.GetAge(cmp.Or(fabricTime, forwardedAt))
 }
 
 // findTarget returns the VM that takes a unicast frame, and Delivery.IsTaken.

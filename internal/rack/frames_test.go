@@ -32,6 +32,26 @@ func TestGuestGetsNoUnicastFromBeforeItsAttach(t *testing.T) {
 	}
 }
 
+func TestRackWithoutFabricTimeTakesThatOfTheSwitch(t *testing.T) {
+	vm := makeVM(1, true)
+	for _, isReturned := range []bool{false, true} {
+		for destination, ages := range map[fabric.MAC][]time.Duration{vm.MAC: {3 * time.Second, 2 * time.Second}, fabric.BroadcastMAC: {3 * time.Second, time.Second}} {
+			f, port := newPortFixture(t, Arrival{VM: vm, IsRestored: true})
+			sender := f.addManagedVMs(testRack, testVNI, 2, 1)[0]
+			f.RunFor(2 * time.Second)
+			for index, age := range ages {
+				port.frames = nil
+				lastSeen := packet.LastSeen{Epoch: 1, SeenAt: packet.EncodeSendTimes(packet.NewSendTime(racktest.WallClock.Add(-age)), packet.NewSendTime(racktest.WallClock))}
+				frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: sender.MAC, DestinationMAC: destination})
+				f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, IsFromPort: isReturned, LastSeen: lastSeen, Frame: frame})
+				if len(port.frames) != index {
+					t.Errorf("returned: %t, destination %v, age %v: the port got %d frames, expected %d", isReturned, destination, age, len(port.frames), index)
+				}
+			}
+		}
+	}
+}
+
 func TestRackDatesUnicastOfDeviceWithBacklog(t *testing.T) {
 	vm := makeVM(1, true)
 	f, _ := newPortFixture(t, Arrival{VM: vm})

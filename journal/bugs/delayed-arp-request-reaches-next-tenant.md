@@ -6,6 +6,6 @@
 
 **Cause:** `newSearchPacket` appends the request to a probe without its send time. `ReceiveVerificationRequest` gives it the present time, and the silent owner makes the switch flood it.
 
-**Fix:** none yet.
+**Fix:** the probe has the send time of the request that it carries, and the flood keeps it.
 
 **Test:** `isolation/delayed_arp_request_reaches_next_tenant`.

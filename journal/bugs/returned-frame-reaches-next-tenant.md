@@ -6,6 +6,6 @@
 
 **Cause:** `ReturnFrame` omits the send time. `handleFrame` passes a returned frame to `deliverOnBehalf` before `precedesPort`, also if its review has expired, and that delivers it as a new one.
 
-**Fix:** none yet.
+**Fix:** a returned frame keeps its send time, and the rack applies the rules of any other frame from a link. `rack.TestRackWithoutFabricTimeTakesThatOfTheSwitch` shows its part too.
 
 **Test:** `isolation/returned_frame_reaches_next_tenant`.

@@ -48,3 +48,13 @@ func (sent SendTime) GetAge(now fabric.Timestamp) time.Duration {
 	}
 	return time.Duration(max(0, int16(SendTime(now>>sendTimeShift)-sent))) << sendTimeShift
 }
+
+// EncodeSendTimes returns the LastSeen.SeenAt of a frame for a rack. forwarded is the switch's present, by which a rack without fabric time computes the age.
+func EncodeSendTimes(sent, forwarded SendTime) fabric.Timestamp {
+	return fabric.Timestamp(forwarded)<<16 | fabric.Timestamp(sent)
+}
+
+// DecodeSendTimes reverses EncodeSendTimes. forwardedAt has only the bits of a SendTime, which suffice for GetAge, and is zero if unknown.
+func DecodeSendTimes(seenAt fabric.Timestamp) (sent SendTime, forwardedAt fabric.Timestamp) {
+	return SendTime(seenAt), seenAt >> 16 << sendTimeShift
+}

@@ -67,7 +67,7 @@ func (neighborCache *NeighborCache) AnswerRequest(now fabric.Instant, l *links.L
 // ForwardFrame answers or forwards p, a frame from the rack of l, and returns it to that rack if p.AwaitsReturn.
 func (neighborCache *NeighborCache) ForwardFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) {
 	switch {
-	case neighborCache.ReturnFrame(l, p):
+	case neighborCache.ReturnFrame(now, l, p):
 	case !packet.GetDestination(p.Frame).IsMulticast():
 		neighborCache.correctSender(now, l, tenant, p)
 		neighborCache.forwarder.ForwardAndCache(now, tenant, p)
@@ -77,9 +77,9 @@ func (neighborCache *NeighborCache) ForwardFrame(now fabric.Instant, l *links.Li
 }
 
 // ReturnFrame sends p back on l if p.AwaitsReturn, and reports whether that rack was its only destination.
-func (neighborCache *NeighborCache) ReturnFrame(l *links.Link, p *packet.Packet) bool {
+func (neighborCache *NeighborCache) ReturnFrame(now fabric.Instant, l *links.Link, p *packet.Packet) bool {
 	if p.AwaitsReturn {
-		neighborCache.links.SendFrame(l, &packet.Packet{VNI: p.VNI, IsFromPort: true, Frame: p.Frame})
+		neighborCache.links.ReturnFrame(now, l, p)
 	}
 	return p.IsRackLocal || p.AwaitsReturn && !packet.GetDestination(p.Frame).IsMulticast()
 }

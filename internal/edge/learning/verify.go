@@ -1,6 +1,7 @@
 package learning
 
 import (
+	"cmp"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -71,17 +72,18 @@ func (neighborCache *NeighborCache) withdrawRival(now fabric.Instant, l *links.L
 	}
 }
 
-// newSearchPacket returns request as a probe. In ARP, its target MAC is the rival if there is one. An unanswered request follows it.
+// newSearchPacket returns request as a probe. In ARP, its target MAC is the rival if there is one. An unanswered request follows it, and gives it its SendTime.
 func (neighborCache *NeighborCache) newSearchPacket(l *links.Link, tenant *tenants.Segment, request verification) *packet.Packet {
 	frame := packet.AppendIPProbe(nil, packet.GetSearchProbe(), request.owner, request.ip)
 	if arp, isARP := packet.DecodeARP(frame); isARP && request.rival != 0 {
 		arp.TargetMAC = request.rival
 		frame = packet.AppendUnicastARP(frame[:0], &arp, request.owner)
 	}
+	search := &packet.Packet{VNI: tenant.VNI(), Ingress: neighborCache.Config.RouterID, SourceRack: l.Rack, Frame: frame}
 	if request.unanswered != nil {
-		frame = append(frame, request.unanswered.Frame...)
+		search.Frame, search.SendTime = append(search.Frame, request.unanswered.Frame...), request.unanswered.SendTime
 	}
-	return &packet.Packet{VNI: tenant.VNI(), Ingress: neighborCache.Config.RouterID, SourceRack: l.Rack, Frame: frame}
+	return search
 }
 
 // ReceiveVerificationRequest reports whether it consumed p. Otherwise p is forwarded like any frame.
@@ -102,7 +104,7 @@ func (neighborCache *NeighborCache) ReceiveVerificationRequest(now fabric.Instan
 	}
 	neighborCache.frame = packet.AppendIPProbe(neighborCache.frame[:0], packet.GetSearchProbe(), request.owner, request.ip)
 	if size := len(neighborCache.frame); len(p.Frame) >= size+packet.EthernetHeaderSize {
-		request.unanswered = &packet.Packet{VNI: p.VNI, Ingress: neighborCache.Config.RouterID, SourceRack: p.SourceRack, SendTime: neighborCache.GetSendTime(now), Frame: p.Frame[size:]}
+		request.unanswered = &packet.Packet{VNI: p.VNI, Ingress: neighborCache.Config.RouterID, SourceRack: p.SourceRack, SendTime: cmp.Or(p.SendTime, neighborCache.GetSendTime(now)), Frame: p.Frame[size:]}
 	}
 	neighborCache.startVerification(now, l, tenant, request)
 	return true
