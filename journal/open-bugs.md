@@ -9,9 +9,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 |---|---|---|
 | A rack revives a removed subnet after the loss of every disk | | [no node can tell](switch-record-log.md#what-remains) |
 | A frame outlives its tenant within the error of its date | | [a design limit](dated-unicasts.md#what-remains) |
-| [A delayed ARP request reaches the next tenant](bugs/delayed-arp-request-reaches-next-tenant.md) | `isolation/delayed_arp_request_reaches_next_tenant` | |
-| [A frame that a switch returns late reaches the next tenant](bugs/returned-frame-reaches-next-tenant.md) | `isolation/returned_frame_reaches_next_tenant` | |
-| [A restarted rack process delivers the former tenant's unicasts](bugs/restarted-rack-delivers-to-next-tenant.md) | `isolation/restarted_rack_delivers_to_next_tenant` | |
 
 ## An address can be missing or outdated
 
@@ -43,7 +40,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
 | Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `empty-import-compared-with-recovering-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
-| [A stalled record log hangs a switch's restart](bugs/stalled-record-log-blocks-switch-restart.md) | `storage/stalled_record_log_blocks_switch_restart` | |
+| [A stalled record log blocks a switch's exit](bugs/stalled-record-log-blocks-switch-restart.md) | `storage/stalled_record_log_blocks_switch_exit` | |
 
 ## A deadline can be missed
 

@@ -33,12 +33,6 @@ func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logg
 		}
 	}
 	machine := edge.New(settings, process.getEnvironment())
-	if settings.Path != "" {
-		log, contents := recordlog.Open(recordlog.GetPath(settings.Path), logger)
-		defer log.Close()
-		machine.RestoreRecords(log, contents)
-	}
-
 	process.handleStatus(func(now fabric.Instant) (api.Status, any) {
 		detail := machine.GetStatus(now)
 		return api.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount, CachedAddressCount: detail.CachedAddressCount}, detail
@@ -46,6 +40,13 @@ func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logg
 	process.handleInspection(machine)
 	process.handleSwitchOperations(machine)
 	handleReload(process, settings, config.LoadSwitch, machine.Reconfigure).prepareFile = linkRemoval{process, machine}.prepare
+	if settings.Path != "" {
+		log, contents := recordlog.Open(recordlog.GetPath(settings.Path), logger)
+		defer log.Close()
+		machine.RestoreRecords(log, contents)
+		checkNextStart := process.checkNextStart
+		process.checkNextStart = func() error { return errors.Join(log.CheckRestart(), checkNextStart()) }
+	}
 
 	drain := &switchDrain{machine: machine}
 	if err := process.handleDrain(drain, settings.Path+drainSuffix); err != nil {

@@ -6,6 +6,9 @@
 
 **Cause:** a thread of the switch's own process writes the log. `checkDisksAndSettings` refuses a restart only for a stalled drain file, which a unit has on another path.
 
-**Fix:** none yet.
+**Fix:** a restart is refused unless the log's disk answers a write within 1 s, as for a reflector's store and the drain file.
 
-**Test:** `storage/stalled_record_log_blocks_switch_restart`.
+**Open:** the exit after a signal, as for those two. The VM store's child process would close it, at the cost of a second process per switch, which each move wakes. That was not built.
+The log stays, because without it a removed subnet joined two tenants.
+
+**Tests:** `storage/stalled_record_log_blocks_switch_restart`, and `storage/stalled_record_log_blocks_switch_exit`, an expected failure with the other checks of the original script.

@@ -5,6 +5,7 @@ package recordlog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -24,15 +25,20 @@ const (
 	minGrowth = 1 << 20
 	// maxPendingSize bounds the addresses that wait for a stalled or failing disk.
 	maxPendingSize = 4 << 20
-	// retryInterval follows a failed write, and closeTimeout bounds the wait for the last one.
-	retryInterval, closeTimeout = 10 * time.Second, time.Second
+	// retryInterval follows a failed write, and stallTimeout bounds each wait for the writer.
+	retryInterval, stallTimeout = 10 * time.Second, time.Second
 )
+
+// ErrStalled is the error of CheckRestart.
+var ErrStalled = fmt.Errorf("the disk of the record log has not completed a write within %v", stallTimeout)
 
 // Log implements device.RecordLog.
 type Log struct {
 	path                    string
 	logger                  *slog.Logger
 	wakeup, closing, closed chan struct{}
+	// probes carries a channel that the writer closes once the disk has answered.
+	probes chan chan struct{}
 
 	mutex   sync.Mutex
 	pending []byte
@@ -54,7 +60,7 @@ func GetPath(configPath string) string {
 
 // Open reads the file at path, which is created at the first entry.
 func Open(path string, logger *slog.Logger) (*Log, device.LoggedRecords) {
-	log := &Log{path: path, logger: logger, wakeup: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{})}
+	log := &Log{path: path, logger: logger, wakeup: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{}), probes: make(chan chan struct{})}
 	data, err := readFile(path)
 	contents, damagedCount := decodeEntries(data)
 	if err != nil || damagedCount > 0 {
@@ -116,12 +122,34 @@ func (log *Log) wakeWriter() {
 	}
 }
 
+// CheckRestart returns ErrStalled unless the disk completes or fails a write. A thread that waits for it would block execve.
+func (log *Log) CheckRestart() error {
+	answered, timeout := make(chan struct{}), time.After(stallTimeout)
+	for probes := log.probes; ; probes = nil {
+		select {
+		case probes <- answered:
+		case <-answered:
+			return nil
+		case <-timeout:
+			return ErrStalled
+		}
+	}
+}
+
+// probeDisk writes even without a pending entry, because one may follow before the restart. An error shows that the disk answers.
+func (log *Log) probeDisk() {
+	if probe, err := atomicfile.Create(log.path, 0o600); err == nil {
+		probe.Discard()
+		_ = atomicfile.SyncParent(log.path)
+	}
+}
+
 // Close writes the pending entries, unless the disk stalls.
 func (log *Log) Close() {
 	close(log.closing)
 	select {
 	case <-log.closed:
-	case <-time.After(closeTimeout):
+	case <-time.After(stallTimeout):
 	}
 }
 
@@ -136,6 +164,9 @@ func (log *Log) runWriter() {
 		select {
 		case <-wakeup:
 		case <-retry:
+		case answered := <-log.probes:
+			log.probeDisk()
+			close(answered)
 		case <-log.closing:
 			isClosing = true
 		}
