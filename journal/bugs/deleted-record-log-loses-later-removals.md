@@ -6,6 +6,6 @@
 
 **Cause:** the writer never checks its file. It syncs later entries to the unlinked file, or at an offset that is no multiple of `entrySize`, and logs no warning.
 
-**Fix:** none yet.
+**Fix:** before each synced entry the writer compares the file's size with its own count, and after a difference it warns and rewrites the file. The deleted entries stay lost until a restart, whose first table has the removals again.
 
 **Test:** `storage/deleted_record_log_loses_later_removals`.

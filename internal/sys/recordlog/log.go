@@ -186,7 +186,7 @@ func (log *Log) writePending() bool {
 		return false
 	}
 	var err error
-	if log.hasFailed || log.size+len(batch) > log.rewriteSize {
+	if log.hasFailed || log.size+len(batch) > log.rewriteSize || needsSync && log.isFileChanged() {
 		err = log.rewriteFile(batch, watermark)
 	} else {
 		err = log.appendToFile(batch, needsSync)
@@ -203,6 +203,18 @@ func (log *Log) writePending() bool {
 		log.pending = nil
 	}
 	return true
+}
+
+// isFileChanged reports whether another program has deleted or truncated the file, so that no start could read a further entry.
+func (log *Log) isFileChanged() bool {
+	var size int
+	if info, err := os.Stat(log.path); err == nil {
+		size = int(info.Size())
+	}
+	if size != log.size {
+		log.logger.Warn("the record log has been changed, and may lack entries", "path", log.path, "size", size, "expected_size", log.size)
+	}
+	return size != log.size
 }
 
 func (log *Log) appendToFile(batch []byte, needsSync bool) (err error) {
