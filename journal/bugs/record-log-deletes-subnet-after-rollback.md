@@ -6,6 +6,6 @@
 
 **Cause:** 0.4 leaves the record logs in place, and the rollback's steps do not delete them. The logged tombstone supersedes the restored record at the next start of 0.5, however much later.
 
-**Fix:** none yet.
+**Fix:** the changelog's rollback now deletes the logs, which is the script's control. Without that step it stays open: 0.4 leaves no trace on a switch, and to the next start its restored store is a late restore, after which a removal must hold.
 
 **Test:** `storage/record_log_deletes_subnet_after_rollback`.
