@@ -19,7 +19,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A deleted address returns without evidence | `deleted-address-returns-without-evidence` | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A restarted switch takes an older location | | [a power loss, or the loss of every other copy](switch-record-log.md#what-remains); the checker counts the latter as an exemption |
-| [The record log withdraws a VM that was attached again](bugs/record-log-withdraws-reattached-vm.md) | `core/record_log_withdraws_reattached_vm` | |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
 | A rack that has returned shows as expired | | [found by reading](switch-record-log.md#what-remains) |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
@@ -65,7 +64,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 |---|---|---|
 | A network without a port in a running rack is lost with every disk and switch | | [no node has it](lost-networks.md). The simulator restores it, as an operator would |
 | [The record log deletes a subnet at the upgrade after a rollback](bugs/record-log-deletes-subnet-after-rollback.md) | `storage/record_log_deletes_subnet_after_rollback` | |
-| [A deleted or truncated record log loses later removals](bugs/deleted-record-log-loses-later-removals.md) | `storage/deleted_record_log_loses_later_removals` | |
 
 ## Third-party switches
 

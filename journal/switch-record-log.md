@@ -16,7 +16,7 @@ One file of 48-byte entries, which a goroutine appends to (`internal/sys/recordl
 
 | entry | written | after a start |
 |---|---|---|
-| an address that has moved or is withdrawn | at each change and join, without a sync. A rewrite drops those below the watermark | a *floor*: it replaces an older record of that address in an answer, while the reflector's mesh is incomplete. The reflector gets it as a copy |
+| an address that has moved or is withdrawn, and [its successor](bugs/record-log-withdraws-reattached-vm.md) | at each change and join, without a sync. A rewrite drops those below the watermark | a *floor*: it replaces an older record of that address in an answer, while the reflector's mesh is incomplete. The reflector gets it as a copy |
 | the removal of a network or subnet | with a sync | it is in the table, as in a switch that has kept running |
 | the mark of an expired rack | with a sync | it is uploaded as a running switch's is. A reflector takes it only for a link without a record |
 

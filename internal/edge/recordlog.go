@@ -3,6 +3,7 @@ package edge
 import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/replication/table"
 )
 
@@ -18,10 +19,23 @@ func (s *Switch) RestoreRecords(log device.RecordLog, logged device.LoggedRecord
 	}
 }
 
-// logAddress follows the merge of record. Any node has an older location only of an address that has moved or is withdrawn.
+// hasOlderLocation reports whether any node may have another location than that of record.
+func hasOlderLocation(record *fabric.Address) bool {
+	return record.Mobility != 0 || record.IsWithdrawn()
+}
+
+// needsLogEntry precedes the merge of record. An entry that it replaces, such as the deletion of a VM that has started again, must not stay the last one.
+func (s *Switch) needsLogEntry(tenant *tenants.Segment, record *fabric.Address) bool {
+	if s.device.RecordLog == nil || hasOlderLocation(record) {
+		return s.device.RecordLog != nil
+	}
+	replaced, _ := tenant.Get(record.MAC)
+	return hasOlderLocation(&replaced)
+}
+
 func (s *Switch) logAddress(record *fabric.Address) {
-	if log, watermark := s.device.RecordLog, s.client.GetWatermark(); log != nil && (record.Mobility != 0 || record.IsWithdrawn()) && !record.PrecedesWatermark(watermark) {
-		log.AppendAddress(record, watermark)
+	if watermark := s.client.GetWatermark(); !record.PrecedesWatermark(watermark) {
+		s.device.RecordLog.AppendAddress(record, watermark)
 	}
 }
 
@@ -31,7 +45,9 @@ func (s *Switch) logTable(joined *table.Segment) {
 	for isDone := s.device.RecordLog == nil; !isDone; {
 		s.joinedRecords, isDone = everything.AppendNext(joined, s.joinedRecords[:0], 1)
 		for index := range s.joinedRecords {
-			s.logAddress(&s.joinedRecords[index])
+			if record := &s.joinedRecords[index]; hasOlderLocation(record) {
+				s.logAddress(record)
+			}
 		}
 	}
 }

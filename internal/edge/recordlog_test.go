@@ -89,6 +89,24 @@ func TestSwitchLogsMovesAndRemovals(t *testing.T) {
 	}
 }
 
+func TestSwitchLogsTheSuccessorOfADeletion(t *testing.T) {
+	deleted, recreated := remoteAddress, remoteAddress
+	deleted.Withdraw(1, false)
+	recreated.Sequence++
+	for name, logged := range map[string][]fabric.Address{"in the table": nil, "in the previous process": {deleted}} {
+		f, log := newUnconnectedFixture(), &memoryLog{addresses: logged}
+		f.edge.RestoreRecords(log, device.LoggedRecords{Addresses: logged})
+		f.connectReflector()
+		f.send(newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
+		if f.RunFor(time.Second); logged == nil {
+			f.send(&wire.Addresses{Records: []fabric.Address{deleted}})
+		}
+		if f.send(&wire.Addresses{Records: []fabric.Address{recreated}}); !slices.Equal(log.addresses, []fabric.Address{deleted, recreated}) {
+			t.Errorf("deletion %s: logged %+v, expected the deletion and its successor", name, log.addresses)
+		}
+	}
+}
+
 func TestRestartedSwitchUploadsExpiryMarks(t *testing.T) {
 	f, log, mark := newConvergedFixture(t), &memoryLog{}, remoteAttachment
 	f.edge.RestoreRecords(log, device.LoggedRecords{})

@@ -35,7 +35,7 @@ func (s *Set) raiseRecords(f *feed, records []fabric.Address) {
 		floors.byKey = nil
 		return
 	}
-	if f.status.IsMeshComplete || !f.replica.NeedsCopies() {
+	if s.replaceFloors(records); f.status.IsMeshComplete || !f.replica.NeedsCopies() {
 		return
 	}
 	var raised []fabric.Address
@@ -47,5 +47,17 @@ func (s *Set) raiseRecords(f *feed, records []fabric.Address) {
 	}
 	if len(raised) > 0 {
 		f.connection.Send(&wire.Addresses{IsBulk: true, Records: raised})
+	}
+}
+
+// replaceFloors logs each of records that supersedes its floor and would get no entry otherwise: a live one that has not moved.
+func (s *Set) replaceFloors(records []fabric.Address) {
+	for index := range records {
+		if record := &records[index]; record.Mobility == 0 && !record.IsWithdrawn() {
+			if floor, isKnown := s.floors.byKey[record.Key]; isKnown && record.Supersedes(&floor) {
+				s.floors.byKey[record.Key] = *record
+				s.RecordLog.AppendAddress(record, s.floors.watermark)
+			}
+		}
 	}
 }
