@@ -27,6 +27,10 @@ def check_product(fabric, is_control):
     fabric.start_fabric()
     add_network(fabric, "blue", 5001, [101, 102])
     add_network(fabric, "red", 5002, [201])
+    # A reflector that has started without a store would take the other side's definition from rack 2, and then refuse its own.
+    fabric.stop_nodes("rr-1", "rr-2")
+    fabric.start_nodes("rr-1", "rr-2")
+    fabric.wait_until_settled()
     blue, server, red = attach_guest(fabric, 10, 1, 101), attach_guest(fabric, 11, 2, 102), attach_guest(fabric, 12, 3, 201)
     receiver = server.open_udp_socket(PORT)
     if not is_control:
