@@ -20,7 +20,7 @@ One file of 48-byte entries, which a goroutine appends to (`internal/sys/recordl
 | the removal of a network or subnet | with a sync | it is in the table, as in a switch that has kept running |
 | the mark of an expired rack | with a sync | it is uploaded as a running switch's is. A reflector takes it only for a link without a record |
 
-A floor adds no address, so it revives none. It needs both a higher version and a claim that is not earlier, so a later VM with that MAC wins without any clock or watermark.
+A floor adds no address, and [replaces no tombstone by a location](bugs/floor-replaces-tombstone.md), so it revives none. It needs both a higher version and a claim that is not earlier, so a later VM with that MAC wins without any clock or watermark.
 
 ## What failed
 

@@ -880,3 +880,8 @@
   old: "p.relays.offer.isReceived, p.relays.offer.isRequested = false, false"
   new: "p.relays.offer.isReceived = false"
   test: internal/reflector TestOtherOffersAreRequestedWithTheReceiptsOfTheFirstFlushedPeer
+- name: live-floor-replaces-a-tombstone
+  file: internal/edge/feeds/floors.go
+  old: " && (floor.IsWithdrawn() || !record.IsWithdrawn())"
+  new: ""
+  test: internal/edge TestRestartedSwitchTakesNoOlderLocation

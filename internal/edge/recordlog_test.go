@@ -34,6 +34,8 @@ func TestRestartedSwitchTakesNoOlderLocation(t *testing.T) {
 	deleted, older, recreated := moved, remoteAddress, remoteAddress
 	deleted.Withdraw(2000, false)
 	older.Revision, recreated.Revision = 500, 3000
+	denied := older
+	denied.Withdraw(2000, false)
 	for name, test := range map[string]struct {
 		logged   fabric.Address
 		sent     []fabric.Address
@@ -42,6 +44,7 @@ func TestRestartedSwitchTakesNoOlderLocation(t *testing.T) {
 		"older location":      {moved, []fabric.Address{older}, moved.Rack},
 		"complete mesh":       {moved, []fabric.Address{older}, remoteRack},
 		"deleted address":     {deleted, []fabric.Address{older}, fabric.NoRack},
+		"older tombstone":     {moved, []fabric.Address{denied}, fabric.NoRack},
 		"later VM":            {deleted, []fabric.Address{recreated}, remoteRack},
 		"collected meanwhile": {moved, nil, fabric.NoRack},
 		"deleted meanwhile":   {moved, []fabric.Address{deleted}, fabric.NoRack},

@@ -23,6 +23,12 @@ func (s *Set) SetFloors(addresses []fabric.Address) {
 	}
 }
 
+// isBelowFloor reports whether floor takes the place of record. A lower version with a later claim is of a VM that has got the address
+// after a collection. A tombstone may be the denial of an old location, long after the VM of a live floor was deleted.
+func isBelowFloor(record, floor *fabric.Address) bool {
+	return floor.Supersedes(record) && floor.GetClaimTime() >= record.GetClaimTime() && (floor.IsWithdrawn() || !record.IsWithdrawn())
+}
+
 // raiseRecords overwrites each of records, from f, that is older than its floor, and gives the reflector that floor.
 // Once that hears every other reflector it takes no copy, and a table with a later record than the fabric's would never converge.
 func (s *Set) raiseRecords(f *feed, records []fabric.Address) {
@@ -40,8 +46,7 @@ func (s *Set) raiseRecords(f *feed, records []fabric.Address) {
 	}
 	var raised []fabric.Address
 	for index := range records {
-		// A lower version with a later claim is of a VM that has got the address after a collection.
-		if floor, isKnown := floors.byKey[records[index].Key]; isKnown && floor.Supersedes(&records[index]) && floor.GetClaimTime() >= records[index].GetClaimTime() {
+		if floor, isKnown := floors.byKey[records[index].Key]; isKnown && isBelowFloor(&records[index], &floor) {
 			records[index], raised = floor, append(raised, floor)
 		}
 	}
