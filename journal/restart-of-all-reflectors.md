@@ -47,6 +47,23 @@ The full-size runs are single ones on a shared host, so each row has the figure 
 
 A window of the *mean* rate times a fixed time was rejected on paper: it shrinks for ever once the round trip exceeds that time, as on a saturated host.
 
+## The first scoped round precedes the load
+
+On another quiet 32-core guest, ca18f48e still had 3,069 and 9,089 late moves after the empty restart, and recovered after 6.2 to 7.7 s. The joins of the outage are due after 6 s, and ended with the load.
+The scope is a tenth of the table, but each reflector had 130,000 other records in flight while it still waited for the offers of its slowest switches.
+
+An empty reflector with waiting joins now takes nothing from its backlogs until its first scoped round has ended, for at most 4 s, and not while a source is out of reach.
+16 reflectors, 384 switches and 900,000 addresses on 12 cores; six restarts of one lab, in the order A, B, B, A, A, B. Seconds until the last reflector:
+
+| | before | after |
+|---|---|---|
+| every switch has offered its tables | 1.62, 1.27, 1.64 | 1.07, 1.03, 1.13 |
+| the first scoped round has ended | 1.89, 1.38, 1.86 | 1.16, 1.09, 1.28 |
+| it serves | 2.61, 1.94, 2.54 | 2.29, 2.07, 2.39 |
+| the same round with 440 switches, while other work halved the cores' speed; a prototype | 3.8, 6.6, 5.2 | 4.4, 3.9 |
+
+Holding the load also for every later scope's requests made it 0.5 to 1.1 s longer, and no move faster. On the slowed cores moves were still late with the change: the mesh took up to 3 s to open, and single switches got no core for 2 s.
+
 ## Costs
 
 A recovery can take one more round trip while its window grows. A small reflector's heap can reach 32 MB before its first collection. A stream needs one more `read` for over 4 KiB while the loop is behind.

@@ -68,7 +68,9 @@ type Client struct {
 	isReviewDue     bool
 	// unasked holds the imports that wait for room in a JoinWindow.
 	unasked []*Import
-	joins   joinCache
+	// urgent holds the joins that frames wait for, oldest first, among finished ones.
+	urgent []*Import
+	joins  joinCache
 	// reviewAt is when the imports that await decisions are reviewed, or zero.
 	reviewAt     fabric.Instant
 	verification verification

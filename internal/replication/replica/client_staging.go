@@ -120,6 +120,7 @@ func (c *Client) Advance(now fabric.Instant) {
 		c.releaseRepairs()
 	}
 	c.startFills()
+	c.requestUrgentCopies()
 	c.reviewStaged(now)
 	c.advanceLookups(now)
 }
@@ -196,12 +197,9 @@ func (c *Client) requestCopies(imported *Import, choice feedChoice) {
 		}
 		return
 	}
-	if imported.isUrgent {
-		c.requestUrgentCopy(imported, choice)
-	}
 	if choice.isStarting && st.asked == 0 {
 		f := c.findFeedBelowWindow(1)
-		if f == nil {
+		if f == nil || imported.isUrgent {
 			c.unasked = append(c.unasked, imported)
 			return
 		}

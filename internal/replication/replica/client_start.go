@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 
 	"bilvane.example/evpn/api/fabric"
@@ -12,22 +13,40 @@ import (
 // PrioritizeJoin makes the join of imported overtake those of the start.
 func (c *Client) PrioritizeJoin(imported *Import) {
 	if !imported.isComplete && !imported.isUrgent {
-		imported.isUrgent, c.changed = true, append(c.changed, imported)
+		imported.isUrgent, c.urgent = true, append(c.urgent, imported)
 	}
 }
 
-// requestUrgentCopy asks the best feed that has no request for imported in a long queue, unless one has been asked urgently.
-func (c *Client) requestUrgentCopy(imported *Import, choice feedChoice) {
-	st := imported.staging
-	var best *Feed
-	for _, f := range c.feeds {
-		if choice.prompt&^st.asked&f.bit != 0 && (best == nil || f.rank > best.rank) {
-			best = f
+// minUrgentWindow bounds the urgent joins at a feed that has answered none. When a whole site starts, each switch has about a hundred,
+// of its largest tables, and the site's own reflectors would get those of every switch (journal/restart-of-a-site.md).
+const minUrgentWindow = 4
+
+// requestUrgentCopies asks, for each urgent join without an urgent request, the best feed that has room and no request for it in a long queue.
+func (c *Client) requestUrgentCopies() {
+	if c.urgent = slices.DeleteFunc(c.urgent, func(imported *Import) bool { return imported.isComplete }); len(c.urgent) == 0 {
+		return
+	}
+	prompt := c.rankFeeds().prompt
+	var counts [64]int
+	for _, imported := range c.urgent {
+		if st := imported.staging; st.urgent&st.asked&^st.answered != 0 {
+			counts[bits.TrailingZeros64(uint64(st.urgent&st.asked))]++
 		}
 	}
-	if best != nil && st.asked&st.urgent == 0 {
-		st.urgent |= best.bit
-		c.askFeeds(imported, best.bit)
+	for _, imported := range c.urgent {
+		st := imported.staging
+		var best *Feed
+		for _, f := range c.feeds {
+			hasRoom := counts[bits.TrailingZeros64(uint64(f.bit))] < minUrgentWindow+f.joinCount/2
+			if prompt&^st.asked&f.bit != 0 && hasRoom && (best == nil || f.rank > best.rank) {
+				best = f
+			}
+		}
+		if best != nil && st.asked&st.urgent == 0 {
+			counts[bits.TrailingZeros64(uint64(best.bit))]++
+			st.urgent |= best.bit
+			c.askFeeds(imported, best.bit)
+		}
 	}
 }
 
