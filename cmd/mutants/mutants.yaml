@@ -161,7 +161,7 @@
   file: internal/replication/replica/client_partial.go
   old: "applyList(f.bit, message, f.readiness.IsComplete)"
   new: "applyList(f.bit, message, true)"
-  test: internal/lab/sim TestRecoveringReflectorRemovesNoHostingRack
+  test: internal/replication/replica TestOnlyACompleteReflectorRemovesHostingRacks
 - name: store-reads-staged-frame
   file: internal/agent/vmstore/format.go
   old: "staged != nil && (!isEnd ||"

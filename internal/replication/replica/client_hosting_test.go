@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/replication/table"
 )
 
 func TestHostingVersionFollowsOnlyTheListedRacks(t *testing.T) {
@@ -32,6 +34,23 @@ func TestHostingVersionFollowsOnlyTheListedRacks(t *testing.T) {
 		}
 		if actual := h.appendListed(nil); !slices.Equal(actual, step.expected) || slices.Equal(actual, previous) != (h.version == previousVersion) {
 			t.Fatalf("step %d gives %v and the version %d after %d, expected %v", index, actual, h.version, previousVersion, step.expected)
+		}
+	}
+}
+
+func TestOnlyACompleteReflectorRemovesHostingRacks(t *testing.T) {
+	for _, message := range []wire.HostingRacks{{Racks: []fabric.RackID{5}, Last: fabric.MaxRackID}, {Racks: []fabric.RackID{7}, IsVacated: true}} {
+		for isComplete, expected := range map[bool][]fabric.RackID{false: {5, 7}, true: {5}} {
+			imported := &Import{isComplete: true}
+			imported.Segment = table.NewSegment(testVNI)
+			client := &Client{config: ClientConfig{Partial: passivePartialHost{}, Policy: wire.LookupPolicy{Threshold: 1, IsOnDemand: true}}, host: singleImportHost{imported: imported}}
+			feed := client.AddFeed(testStart, 1)
+			feed.receiveHostingRacks(testStart, &wire.HostingRacks{VNI: testVNI, Racks: []fabric.RackID{5, 7}, Last: fabric.MaxRackID})
+			feed.readiness.IsComplete, message.VNI = isComplete, testVNI
+			feed.receiveHostingRacks(testStart, &message)
+			if actual := imported.partial.hosting.appendListed(nil); !slices.Equal(actual, expected) {
+				t.Errorf("with IsComplete %t, %+v leaves the racks %v, expected %v", isComplete, message, actual, expected)
+			}
 		}
 	}
 }
