@@ -19,6 +19,9 @@ apart from those of [two](review-of-lab-changes-for-speed.md) [earlier](review-o
 | 32073e03, the explorer answers on suspended sessions | follows `peer.acceptsAnswers`, and removes no behavior that the reflector still has |
 | 94b024b2, limits of expected failures | stricter in every row |
 | 6bbcf034, `new-route-follows-the-first-answer` becomes an expected failure | **weaker:** one timing stream of 30 may now be wrong. Streams 0 to 99 pass both at ca18f48e and at a7c49262, so no rise is measurable |
+| 51e77b71, `join-answer-read-late` is listed again, and `deleted-address-returns-without-evidence` may have 6 overrides | **weaker, and no regression.** At a7c49262 the first fails in 2 of 300 streams, and the second has 6 overrides in 3 of 60 |
+| 4af67d27, the lab sets no `GOMAXPROCS` | the reflectors run as they do outside a lab |
+| 18c9b31a, the explorer offers every relay where it asks for receipts | covers the new messages. A recovered reflector's replay without an offer is no longer searched under that option |
 
 ## Tests
 
@@ -34,9 +37,16 @@ apart from those of [two](review-of-lab-changes-for-speed.md) [earlier](review-o
 | feb3e8f5, postponed digests are counted apart | the former assertions remain, with one more outcome |
 | 8ee9e503, 5f39c059, d0a734cd | keep their assertions, and add a case |
 | 808fc37b, 5dd11704, 62bffecd, d63efd11, f7a73ec9, fd469374, 2150793b | follow a signature or a message format |
+| d3a7e937, `undated_timeout_revives_address` | the same steps and check, and it now passes. A new expected failure deletes the record logs |
+| 333a4874, `stalled_record_log_blocks_switch_restart` is split | each check remains, and one is added. Those of the signals are still an expected failure |
+| 2e87246d, the setup of `reassigned_subnet_leaks_at_cut_off_switch` | no check changes. It no longer covers a reflector's first hour |
+| bf1431ca, the path `fill` of `TestOwnerIsIndependentOfOrderAndPath` | the same assertions, on another fixture |
+| b30c8710, the mutant `brief-link-denies` | removes the same condition, and is caught |
 | 26a7d70d, the topologies of `BenchmarkLongestStep` | asserts nothing. Three cases have fewer addresses in each switch's own racks, so their figures are not comparable with earlier ones |
 
 The mutants of `hasMissedKeys` and `deleteStaleFilters` that [had survived](review-of-lab-changes-for-speed.md#rules-without-a-test) now fail a unit test each, and are in `cmd/mutants/mutants.yaml`.
+
+One test had [lost its effect](campaigns-after-speed.md#mutants) without being changed.
 
 ## Steered final broadcasts
 
