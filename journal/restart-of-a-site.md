@@ -44,6 +44,8 @@ The probe flows are among the oldest, so the order favors that figure. But 90% o
 The joins that a frame asks for later wait longer for the window: 0.2 to 0.3 s at the median, instead of 0.03 to 0.13.
 The later collection costs a starting switch up to 30 MB more, until its allocations have ended.
 
+**The whole scenario at this size,** with a partition of 15 s, 20 paused switches and 333 silent links before the restart, had no violation in three new seeds. `forwarding_s` was 1.80, 2.29 and 2.07. The full size has not run with the last two changes.
+
 ## What failed
 
 **A class of their own for the joins that frames wait for** at the reflector ([patch](ablations/short-joins-first.patch), before the last two changes). I took the tail for an order: a reflector finishes a few switches before it starts on the next.

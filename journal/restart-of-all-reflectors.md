@@ -64,6 +64,9 @@ An empty reflector with waiting joins now takes nothing from its backlogs until 
 
 Holding the load also for every later scope's requests made it 0.5 to 1.1 s longer, and no move faster. On the slowed cores moves were still late with the change: the mesh took up to 3 s to open, and single switches got no core for 2 s.
 
+**At full size the scenario still fails.** a234c902, which also [collects garbage later](restart-of-a-site.md), had 635 and 512 late moves on the seeds on which ca18f48e had 9,089 and 3,069, on another guest.
+The slowest took 4.0 and 9.5 s, and the empty restart's recovery 8.7 and 6.5 s instead of 7.7 and 6.2. The examples are now 1 s after the *pause* of all reflectors, whose recovery takes 1.1 s against 0.6 in 0.4. That was not traced.
+
 ## Costs
 
 A recovery can take one more round trip while its window grows. A small reflector's heap can reach 32 MB before its first collection. A stream needs one more `read` for over 4 KiB while the loop is behind.
