@@ -19,8 +19,11 @@ const maxFilterSize = 1 << 20
 // The bounds of filteredKeys.cells, which takes up to 24 MB.
 const minCellCount, maxCellCount = 1 << 6, 1 << 22
 
-// maxRehashedCount bounds the keys that one step moves to larger cells.
-const maxRehashedCount = 1 << 16
+// Beyond maxGradualCellCount the cells grow to maxCellCount, because a later step would rehash a million keys.
+const maxGradualCellCount = 1 << 16
+
+// Each batch of keys writes preparedCellCount of those first, which is 3 pages. All page faults in one step took over 100 ms.
+const preparedCellCount = 1 << 11
 
 // keyHash stands for a MAC or an IPv4 address of one tenant segment. It is never zero. A collision costs one needless change.
 type keyHash uint32
@@ -62,6 +65,8 @@ type filteredKeys struct {
 	// cells has a power of two of elements, or none. keyCount is the sum of their counts.
 	cells    []keyHolders
 	keyCount int
+	// prepared is the written part of the next cells.
+	prepared []keyHolders
 }
 
 func (keys *filteredKeys) getCell(key keyHash) *keyHolders {
@@ -89,12 +94,20 @@ func (keys *filteredKeys) remove(key keyHash) {
 }
 
 // grow replaces the cells by four times as many, or finally by maxCellCount, with the keys of the filters of peers.
+// That takes several calls, during which more changes pass the old cells.
 func (keys *filteredKeys) grow(peers []*Peer) {
 	cellCount := max(minCellCount, 4*len(keys.cells))
-	if cellCount > maxRehashedCount {
-		cellCount = maxCellCount
+	if cellCount <= maxGradualCellCount {
+		keys.prepared = make([]keyHolders, cellCount)
+	} else {
+		if keys.prepared == nil {
+			keys.prepared = make([]keyHolders, 0, maxCellCount)
+		}
+		if keys.prepared = append(keys.prepared, make([]keyHolders, preparedCellCount)...); len(keys.prepared) < maxCellCount {
+			return
+		}
 	}
-	*keys = filteredKeys{cells: make([]keyHolders, cellCount)}
+	*keys = filteredKeys{cells: keys.prepared}
 	for _, p := range peers {
 		for filter := range p.partial.filters.Values() {
 			for key := range filter.keys.listKeys() {

@@ -111,3 +111,27 @@ func TestUrgentFillsShareAHigherRate(t *testing.T) {
 		}
 	}
 }
+
+func TestFilteredKeysMissNoKeyWhileTheirCellsGrow(t *testing.T) {
+	f := newReturnFixture(t)
+	partial, shared := &f.session.peer.partial, &f.server.filteredKeys
+	lastMAC, preparedStepCount := fabric.MAC(1<<20), 0
+	for len(shared.cells) < maxCellCount {
+		keys := wire.Keys{VNI: filteredVNI}
+		for range 4096 {
+			lastMAC++
+			keys.MACs = append(keys.MACs, lastMAC)
+		}
+		if partial.addToFilter(&keys, &foundRecords{}); shared.prepared != nil {
+			preparedStepCount++
+		}
+		for mac := lastMAC; mac > 1<<20; mac -= min(97, mac-1<<20) {
+			if !shared.findGroups(&fabric.Address{Key: fabric.Key{VNI: filteredVNI, MAC: mac}}).contains(f.session.peer.slot) {
+				t.Fatalf("%d cells lack the key %v", len(shared.cells), mac)
+			}
+		}
+	}
+	if partial.deleteFilter(filteredVNI); preparedStepCount < 10 || shared.keyCount != 0 {
+		t.Errorf("the growth took %d steps and %d keys remain, expected at least 10 and none", preparedStepCount, shared.keyCount)
+	}
+}

@@ -40,6 +40,7 @@ func (s *Segment) compactHashes(list *hashList, isMember func(*entry) bool) {
 
 // appendHashes requires that the table has a record for each of hashes.
 func (s *Segment) appendHashes(records []fabric.Address, hashes []uint64) []fabric.Address {
+	records = slices.Grow(records, len(hashes))
 	for position, hash := range hashes {
 		s.prefetchBatch(position, len(hashes), func(index int) uint64 { return hashes[index] })
 		b, index, _ := s.search(hash)
