@@ -39,3 +39,16 @@ It is at least half of the heap that has pointers, which matters only [with many
 The aims were 60 and 75. A routed switch holds 1.12 million addresses, and 42 MB live: 27 of entries, 4.3 of networks, 1.5 of filters and indexes, 1.4 of racks and switches, and 1.2 each of tenant segments and hosting counts.
 The runtime adds 2.8 of partly used spans and about 5 of its own. The kernel maps nearly the whole executable into each process, and the same build had only 25 MB of it after a `cp`, so the RSS also depends on the page cache.
 Dead code is already eliminated. An entry of 20 bytes would save 4.5 MB, but its fields need 191 bits. A minimum headroom of 5% was not kept: it would put a collection of all switches into the same seconds of a run, for under 1 MB.
+
+## A second search for waste
+
+It found none that matters, so the routed aim is still missed. The fabric had 10 switches and 1.36 million VMs in 9,000 tenant segments and their networks, with nearly all VMs in four racks.
+The other six switches then peak at 80 MB, of which 31 are the executable. With 1.8 million VMs, their mean heap profile had 37.2 MB of entries for 1.49 million addresses, 2.8 of filters and indexes, 2.6 each of networks and of tenant segments,
+and 2.4 of pending changes. Those are left from the cold start of a small fabric, which logs more of its new addresses.
+
+| attempt | result |
+|---|---|
+| `runtime.MemProfileRate = 0`, because the profiler's table is 1.4 MB | the median switch had 84.0, 79.9 and 79.9 MB with the profiler, and 79.5, 79.4 and 79.6 without. Few pages of that table are resident. Not kept |
+| Sorted lists instead of the maps of the networks | not built: at most 1.3 MB by the profile, and slower lookups |
+
+What is left costs CPU time or a new format: the headroom of the collector, 2.3 bytes a record of size classes, and the entry itself.
