@@ -57,5 +57,5 @@ The late `on_demand` seeds 961000039 and 961000131 fail as often at a7c49262.
 
 ## Mutants
 
-One of the 51 mutants with a Go test in a changed file survived: `recovering-reflector-removes-hosting-rack`, which a7c49262 catches. Its scripted test makes a switch ask a recovering reflector for a table by leaving a lookup unanswered,
+All 169 mutants ran, in four parts on the newest commit of their time. One survived: `recovering-reflector-removes-hosting-rack`, which a7c49262 catches. Its scripted test makes a switch ask a recovering reflector for a table by leaving a lookup unanswered,
 and a returning session now asks only for the missed keys. 20,000 unanswered keys did not restore that either. The script stays, and `TestOnlyACompleteReflectorRemovesHostingRacks` now catches the mutant.
