@@ -37,6 +37,16 @@ def edit_inventory(fabric):
 def check_vms_stay_withdrawn(fabric, former_guest, former_mac, next_guest):
     fabric.run_evpn("config apply -i inventory.yaml", 0)
     fabric.wait_until_settled()
+    check_isolation(fabric, former_guest, former_mac, next_guest)
+
+
+def check_start_with_old_files(fabric, names, former_guest, former_mac, next_guest):
+    fabric.start_nodes(*names)
+    require_condition(lambda: all(fabric.get_status(name) for name in names), f"{names} answer")
+    check_isolation(fabric, former_guest, former_mac, next_guest)
+
+
+def check_isolation(fabric, former_guest, former_mac, next_guest):
     time.sleep(5)
     counts = [sum(sender.can_reach(receiver) for _ in range(20)) for sender, receiver in ((former_guest, next_guest), (next_guest, former_guest))]
     fabric.check_equal("datagrams from the former tenant to the next, and back", counts, [0, 0])
