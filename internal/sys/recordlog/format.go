@@ -85,12 +85,16 @@ func keepLast[Element any](list []Element, compare func(left, right Element) int
 	return slices.CompactFunc(list, func(left, right Element) bool { return compare(left, right) == 0 })
 }
 
+func isIntact(entry []byte) bool {
+	return len(entry) == entrySize && crc32.Checksum(entry[:checksumOffset], checksumTable) == binary.BigEndian.Uint32(entry[checksumOffset:])
+}
+
 // decodeEntries omits the damaged entries, which it counts.
 func decodeEntries(data []byte) (contents device.LoggedRecords, damagedCount int) {
 	removals := map[vrf.Key]*vrf.Record{}
 	contents.Addresses = make([]fabric.Address, 0, len(data)/entrySize)
 	for entry := range slices.Chunk(data, entrySize) {
-		if len(entry) < entrySize || crc32.Checksum(entry[:checksumOffset], checksumTable) != binary.BigEndian.Uint32(entry[checksumOffset:]) {
+		if !isIntact(entry) {
 			damagedCount++
 		} else if entry[0] == kindAddress {
 			contents.Addresses = append(contents.Addresses, decodeAddress(entry))
@@ -117,18 +121,32 @@ func decodeEntries(data []byte) (contents device.LoggedRecords, damagedCount int
 	return contents, damagedCount
 }
 
-// encodeEntries omits the addresses that every reflector has stored by watermark.
-func encodeEntries(contents device.LoggedRecords, watermark fabric.Timestamp) (data []byte) {
+// compactEntries returns the entries that decodeEntries keeps, without the addresses that every reflector has stored by watermark.
+// It overwrites data, which holds whole entries.
+func compactEntries(data []byte, watermark fabric.Timestamp) []byte {
+	var others []byte
+	for entry := range slices.Chunk(data, entrySize) {
+		if entry[0] != kindAddress {
+			others = append(others, entry...)
+		}
+	}
+	seen, start := make(map[fabric.Key]struct{}, len(data)/entrySize/2), len(data)
+	for offset := len(data) - entrySize; offset >= 0; offset -= entrySize {
+		if entry := data[offset:][:entrySize]; entry[0] == kindAddress && isIntact(entry) {
+			address, seenCount := decodeAddress(entry), len(seen)
+			if seen[address.Key] = struct{}{}; len(seen) > seenCount && !address.PrecedesWatermark(watermark) {
+				start -= entrySize
+				copy(data[start:], entry)
+			}
+		}
+	}
+	data = data[:copy(data, data[start:])]
+	contents, _ := decodeEntries(others)
 	for _, record := range contents.Removals {
 		data = appendNetworkRecord(data, kindRemoval, record)
 	}
 	for index := range contents.ExpiryMarks {
 		data = appendAttachment(data, &contents.ExpiryMarks[index])
-	}
-	for index := range contents.Addresses {
-		if address := &contents.Addresses[index]; !address.PrecedesWatermark(watermark) {
-			data = appendAddress(data, address)
-		}
 	}
 	return data
 }

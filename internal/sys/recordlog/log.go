@@ -25,6 +25,8 @@ const (
 	minGrowth = 1 << 20
 	// maxPendingSize bounds the addresses that wait for a stalled or failing disk.
 	maxPendingSize = 4 << 20
+	// The buffer of pending entries is kept up to retainedSize, or retainedFactor times the last batch.
+	retainedSize, retainedFactor = 64 << 10, 8
 	// retryInterval follows a failed write, and stallTimeout bounds each wait for the writer.
 	retryInterval, stallTimeout = 10 * time.Second, time.Second
 )
@@ -199,7 +201,7 @@ func (log *Log) writePending() bool {
 	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if log.pending = append(batch[:0], log.pending[len(batch):]...); len(log.pending) == 0 && cap(log.pending) > os.Getpagesize() {
+	if log.pending = append(batch[:0], log.pending[len(batch):]...); len(log.pending) == 0 && cap(log.pending) > max(retainedSize, retainedFactor*len(batch)) {
 		log.pending = nil
 	}
 	return true
@@ -242,8 +244,7 @@ func (log *Log) rewriteFile(batch []byte, watermark fabric.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	contents, _ := decodeEntries(append(data[:len(data)-len(data)%entrySize], batch...))
-	data = encodeEntries(contents, watermark)
+	data = compactEntries(append(data[:len(data)-len(data)%entrySize], batch...), watermark)
 	log.size, log.rewriteSize = len(data), 2*len(data)+minGrowth
 	if _, err := replacement.Write(data); err != nil {
 		return err

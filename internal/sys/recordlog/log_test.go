@@ -2,9 +2,11 @@ package recordlog
 
 import (
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"bilvane.example/evpn/api/fabric"
@@ -100,11 +102,33 @@ func TestFailedWriteIsRepeated(t *testing.T) {
 }
 
 func FuzzDecodeEntries(f *testing.F) {
-	f.Add(encodeEntries(device.LoggedRecords{Addresses: []fabric.Address{makeAddress(1, 1)}, Removals: []*vrf.Record{{Key: vrf.GetNetworkKey(7), Sequence: 1}}}, 0))
+	data := appendNetworkRecord(nil, kindRemoval, &vrf.Record{Key: vrf.GetNetworkKey(7), Sequence: 1})
+	for _, address := range []fabric.Address{makeAddress(1, 3), makeAddress(2, 1), makeAddress(1, 2)} {
+		data = appendAttachment(appendAddress(data, &address), &fabric.Attachment{Rack: fabric.RackID(address.MAC), IsExpired: address.Sequence != 2})
+	}
+	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		contents, _ := decodeEntries(data)
-		if _, damagedCount := decodeEntries(encodeEntries(contents, 0)); damagedCount > 0 {
-			t.Errorf("%d entries are damaged after a rewrite", damagedCount)
+		expected, _ := decodeEntries(data)
+		contents, damagedCount := decodeEntries(compactEntries(slices.Clone(data[:len(data)-len(data)%entrySize]), math.MinInt64))
+		if damagedCount > 0 || !slices.Equal(contents.Addresses, expected.Addresses) || !slices.Equal(contents.ExpiryMarks, expected.ExpiryMarks) || !reflect.DeepEqual(contents.Removals, expected.Removals) {
+			t.Errorf("a rewrite leaves %+v and %d damaged entries, expected %+v", contents, damagedCount, expected)
 		}
 	})
+}
+
+// BenchmarkAppend logs batches of 1,000 moves of 60,000 addresses, and includes the rewrites.
+func BenchmarkAppend(b *testing.B) {
+	const batchSize, addressCount = 1000, 60_000
+	log, _ := Open(filepath.Join(b.TempDir(), "records"), slog.New(slog.DiscardHandler))
+	log.Close()
+	defer log.closeFile()
+	sequence := 0
+	for b.ReportAllocs(); b.Loop(); {
+		for range batchSize {
+			sequence++
+			address := makeAddress(sequence*7919%addressCount, sequence)
+			log.AppendAddress(&address, 0)
+		}
+		log.writePending()
+	}
 }
