@@ -72,11 +72,3 @@ func TestConcurrentLabsAllGetPorts(t *testing.T) {
 	}
 	group.Wait()
 }
-
-func TestNiceIncrementFollowsTheSwitchesPerReflector(t *testing.T) {
-	for _, test := range []struct{ switchCount, reflectorCount, expected int }{{1500, 24, 10}, {1500, 48, 8}, {80, 8, 4}, {100, 0, 4}, {1500, 1, 10}} {
-		if actual := ComputeNiceIncrement(test.switchCount, test.reflectorCount); actual != test.expected {
-			t.Errorf("%d switches and %d reflectors have the increment %d, expected %d", test.switchCount, test.reflectorCount, actual, test.expected)
-		}
-	}
-}

@@ -78,8 +78,8 @@ func NewLauncher() *Launcher {
 }
 
 // Start runs the program at path with arguments, with its output appended to logPath. The child gets its own process group,
-// so that Ctrl-C reaches only the lab. With a niceIncrement other than zero, it runs under SCHED_BATCH.
-func (starter *Launcher) Start(path string, arguments []string, niceIncrement int, logPath string, onCrash func(*Process)) (*Process, error) {
+// so that Ctrl-C reaches only the lab.
+func (starter *Launcher) Start(path string, arguments []string, isBatch bool, logPath string, onCrash func(*Process)) (*Process, error) {
 	input, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func (starter *Launcher) Start(path string, arguments []string, niceIncrement in
 	child := &Process{Exited: make(chan struct{}), onCrash: onCrash}
 	result := make(chan error)
 	starter.forks <- func() {
-		setBatchScheduling(niceIncrement != 0)
+		setBatchScheduling(isBatch)
 		var err error
 		child.PID, err = syscall.ForkExec(path, arguments, &syscall.ProcAttr{
 			Env: os.Environ(), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()},
@@ -104,8 +104,8 @@ func (starter *Launcher) Start(path string, arguments []string, niceIncrement in
 	if err := <-result; err != nil {
 		return nil, fmt.Errorf("start %v: %w", arguments, err)
 	}
-	if niceIncrement != 0 {
-		child.lowerPriority(niceIncrement)
+	if isBatch {
+		child.lowerPriority()
 	}
 	starter.mutex.Lock()
 	defer starter.mutex.Unlock()

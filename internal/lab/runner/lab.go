@@ -75,8 +75,6 @@ type lab struct {
 	// cleanups run in reverse order.
 	cleanups      []func() error
 	progressMutex sync.Mutex
-
-	switchNiceIncrement int
 }
 
 // member is the lab's state of one node.
@@ -168,7 +166,6 @@ func (instance *lab) prepare(source *scenario.Scenario) (err error) {
 		instance.publisher.LocalIP = fabric.ConvertAddr(host.addresses[host.self])
 	}
 	instance.launcher = machine.NewLauncher()
-	instance.switchNiceIncrement = machine.ComputeNiceIncrement(len(instance.listLocalIDs(instance.Topology.Switches)), len(instance.listLocalIDs(instance.Topology.Reflectors)))
 	instance.stopNodes = sync.OnceFunc(func() {
 		instance.crashes.stop()
 		instance.launcher.Close()
@@ -255,11 +252,7 @@ func (instance *lab) writeConfig(id topology.NodeID) error {
 func (instance *lab) startNode(id topology.NodeID) error {
 	node, logPath := &instance.Topology.Nodes[id], instance.GetNodePath(id, ".log")
 	arguments := []string{os.Args[0], string(node.Role), "--config", instance.GetNodePath(id, ".yaml")}
-	niceIncrement := 0
-	if node.Role == scenario.RoleSwitch {
-		niceIncrement = instance.switchNiceIncrement
-	}
-	child, err := instance.launcher.Start(cmp.Or(instance.members[id].binaryPath, ownBinaryPath), arguments, niceIncrement, logPath, func(child *machine.Process) {
+	child, err := instance.launcher.Start(cmp.Or(instance.members[id].binaryPath, ownBinaryPath), arguments, node.Role == scenario.RoleSwitch, logPath, func(child *machine.Process) {
 		if instance.superviseCrash(id) {
 			return
 		}
