@@ -48,6 +48,9 @@ Each ordinary system call wakes the runtime's monitor thread. A write to a tmpfs
 | a removal that awaits every rack | blocks on any dead one |
 | a rack that distrusts its definitions after a pause | a rack that is cut off cannot tell that from the loss of every router |
 
+**At 10,000 moves/s the log took about a tenth of the machine,** which those runs had not shown. Its buffer was dropped after each batch of over 4 KiB and grew again, and a rewrite sorted every entry, on the switch's only thread.
+The buffer now stays, and a rewrite is one backward pass. `BenchmarkAppend`, three alternating runs: 760 to 1,070 ns and 671 bytes of garbage per entry, then 450 to 530 and 219.
+
 The file takes 48 bytes per entry, for up to twice the changes since the watermark: 19 MB at 300 a second with the default retention, and 0.9 MB after the first minute.
 
 The explorer has a switch of its own, so it does not run the floors. Before they landed, 1,400 further seeds (aging, routing, on demand, recovery) and 300 dense ones with routing had no wrong answer, with every log kept, and each of their 7 missed deadlines also without the log.
