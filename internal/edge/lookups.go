@@ -45,6 +45,7 @@ func (host partialHost) ResumeLookups(now fabric.Instant, imported *replica.Impo
 }
 
 func (host partialHost) InstallFill(now fabric.Instant, imported *replica.Import, resolved *table.Segment, racks []fabric.RackID) {
+	host.logSuccessors(&imported.Segment)
 	host.tenants.CompleteFill(now, host.tenants.Find(imported.VNI()), resolved, racks, host.learner.RestartExpiry)
 	host.ResumeLookups(now, imported)
 }

@@ -13,29 +13,46 @@ import (
 func (s *Switch) RestoreRecords(log device.RecordLog, logged device.LoggedRecords) {
 	s.device.RecordLog = log
 	s.feeds.SetFloors(logged.Addresses)
+	for index := range logged.Addresses {
+		s.loggedKeys.addRecord(&logged.Addresses[index])
+	}
 	s.feeds.SetExpiryMarks(logged.ExpiryMarks)
 	for _, record := range logged.Removals {
 		s.device.Networks.Merge(record)
 	}
 }
 
-// hasOlderLocation reports whether any node may have another location than that of record.
-func hasOlderLocation(record *fabric.Address) bool {
-	return record.Mobility != 0 || record.IsWithdrawn()
-}
-
 // needsLogEntry precedes the merge of record. An entry that it replaces, such as the deletion of a VM that has started again, must not stay the last one.
 func (s *Switch) needsLogEntry(tenant *tenants.Segment, record *fabric.Address) bool {
-	if s.device.RecordLog == nil || hasOlderLocation(record) {
+	if s.device.RecordLog == nil || s.isFloorCandidate(record) {
 		return s.device.RecordLog != nil
 	}
 	replaced, _ := tenant.Get(record.MAC)
-	return hasOlderLocation(&replaced)
+	return s.isFloorCandidate(&replaced) || s.loggedKeys.hasKey(record.Key)
+}
+
+// isFloorCandidate reports whether some reflector may have only an older location than that of record.
+func (s *Switch) isFloorCandidate(record *fabric.Address) bool {
+	return (record.Mobility != 0 || record.IsWithdrawn()) && !record.PrecedesWatermark(s.client.GetWatermark())
 }
 
 func (s *Switch) logAddress(record *fabric.Address) {
-	if watermark := s.client.GetWatermark(); !record.PrecedesWatermark(watermark) {
-		s.device.RecordLog.AppendAddress(record, watermark)
+	log, watermark := s.device.RecordLog, s.client.GetWatermark()
+	if log.AppendAddress(record, watermark); !record.IsWithdrawn() {
+		s.loggedKeys.deleteKey(record.Key)
+		return
+	}
+	s.loggedKeys.addRecord(record)
+	// The file may still have the entry of a pruned key. One of sequence 0 replaces that, and supersedes no record.
+	s.loggedKeys.pruneKeys(watermark, func(key fabric.Key) { log.AppendAddress(&fabric.Address{Key: key}, watermark) })
+}
+
+// logSuccessors follows a join or a fill, which installs records without a merge.
+func (s *Switch) logSuccessors(installed *table.Segment) {
+	for mac := range s.loggedKeys.bySegment[installed.VNI()] {
+		if record, isKnown := installed.Get(mac); isKnown && !record.IsWithdrawn() {
+			s.logAddress(&record)
+		}
 	}
 }
 
@@ -45,9 +62,10 @@ func (s *Switch) logTable(joined *table.Segment) {
 	for isDone := s.device.RecordLog == nil; !isDone; {
 		s.joinedRecords, isDone = everything.AppendNext(joined, s.joinedRecords[:0], 1)
 		for index := range s.joinedRecords {
-			if record := &s.joinedRecords[index]; hasOlderLocation(record) {
+			if record := &s.joinedRecords[index]; s.isFloorCandidate(record) {
 				s.logAddress(record)
 			}
 		}
 	}
+	s.logSuccessors(joined)
 }

@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
 )
@@ -128,5 +129,135 @@ func TestRestartedSwitchUploadsExpiryMarks(t *testing.T) {
 	f.send(newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
 	if f.RunFor(time.Second); !isUploaded || len(log.marks) != 2 || log.marks[1].IsExpired {
 		t.Errorf("the mark is uploaded: %v, and the log has %+v; expected the mark and its end", isUploaded, log.marks)
+	}
+}
+
+// getLastEntry returns the entry that the next process would restore for key.
+func (log *memoryLog) getLastEntry(key fabric.Key) (last fabric.Address) {
+	for _, address := range log.addresses {
+		if address.Key == key {
+			last = address
+		}
+	}
+	return last
+}
+
+func TestLogKeepsNoTombstoneOfAnAddressThatTheTableHasAsLive(t *testing.T) {
+	const watermark = fabric.Timestamp(time.Hour)
+	deleted, timedOut, recreated := remoteAddress, remoteAddress, remoteAddress
+	deleted.Withdraw(1, false)
+	timedOut.Withdraw(2*watermark, true)
+	// A rack raises the revision of a VM that has timed out by 1 ns.
+	recreated.Revision = 2
+	sendRecord := func(f *fixture, record fabric.Address) { f.send(&wire.Addresses{Records: []fabric.Address{record}}) }
+	raiseWatermark := func(f *fixture) {
+		f.send(&wire.Progress{VerifiedAt: watermark}, &wire.Progress{VerifiedAt: watermark, Watermark: watermark})
+	}
+	for name, runHistory := range map[string]func(*memoryLog) *fixture{
+		"timeout of a claim below the watermark": func(log *memoryLog) *fixture {
+			f := newConvergedFixture(t)
+			f.edge.RestoreRecords(log, device.LoggedRecords{})
+			raiseWatermark(f)
+			sendRecord(f, timedOut)
+			sendRecord(f, recreated)
+			return f
+		},
+		"collection": func(log *memoryLog) *fixture {
+			f, later := newConvergedFixture(t), recreated
+			f.edge.RestoreRecords(log, device.LoggedRecords{})
+			sendRecord(f, deleted)
+			raiseWatermark(f)
+			later.Revision = 2 * watermark
+			sendRecord(f, later)
+			return f
+		},
+		"leave and join": func(log *memoryLog) *fixture {
+			f := newUnconnectedFixture()
+			f.edge.RestoreRecords(log, device.LoggedRecords{})
+			f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+			answerSubscriptions(f.reflector)
+			f.send(newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
+			f.edge.tenants.Join(f.Now, testVNI)
+			f.RunFor(time.Second)
+			sendRecord(f, deleted)
+			f.reflector.OnMessage = func(message wire.Message) {
+				if _, isSubscribe := message.(*wire.Subscribe); isSubscribe {
+					held := f.edge.tenants.Find(testVNI)
+					f.reflector.Send(&wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: testVNI, RecordCount: uint32(held.CountRecords()), Digest: held.GetRootDigest()}}})
+				}
+			}
+			if f.RunFor(2 * f.edge.device.Config.SegmentHoldDown); f.edge.tenants.Find(testVNI) != nil {
+				t.Fatal("the switch has not left the tenant segment")
+			}
+			f.reflector.OnMessage = nil
+			f.edge.tenants.Join(f.Now, testVNI)
+			f.RunFor(settleTime)
+			f.send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{recreated}}, newAnswerEnd(testVNI))
+			return f
+		},
+		"fill": func(log *memoryLog) *fixture {
+			f := newFillingFixture()
+			f.edge.RestoreRecords(log, device.LoggedRecords{})
+			f.edge.logAddress(&deleted)
+			f.send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{recreated}}, newAnswerEnd(testVNI))
+			return f
+		},
+		"lookup": func(log *memoryLog) *fixture {
+			f := newPartialFixture(config.ImportOnDemand)
+			f.edge.RestoreRecords(log, device.LoggedRecords{})
+			f.edge.logAddress(&deleted)
+			f.reflector.OnMessage = func(message wire.Message) {
+				if request, isLookup := message.(*wire.Lookup); isLookup {
+					f.reflector.Send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{recreated}})
+					f.reflector.Send(&wire.LookupComplete{Keys: request.Keys})
+				}
+			}
+			f.edge.tenants.LookUpAddress(f.Now, f.edge.tenants.Find(testVNI), remoteMAC)
+			f.RunFor(time.Second)
+			return f
+		},
+	} {
+		log := &memoryLog{}
+		record, _ := runHistory(log).edge.tenants.Find(testVNI).Get(remoteMAC)
+		if record.Location() != remoteRack {
+			t.Errorf("%s: the table has %+v, expected a live record", name, record)
+		} else if last := log.getLastEntry(record.Key); last != record {
+			t.Errorf("%s: the last entry is %+v, expected %+v", name, last, record)
+		}
+	}
+}
+
+func TestPrunedTombstoneIsCanceledInTheLog(t *testing.T) {
+	const watermark = fabric.Timestamp(time.Hour)
+	f, log, deleted := newConvergedFixture(t), &memoryLog{}, remoteAddress
+	f.edge.RestoreRecords(log, device.LoggedRecords{})
+	deleted.Withdraw(1, false)
+	f.send(&wire.Addresses{Records: []fabric.Address{deleted}}, &wire.Progress{VerifiedAt: watermark}, &wire.Progress{VerifiedAt: watermark, Watermark: watermark})
+	recent := make([]fabric.Address, minLoggedKeyGrowth)
+	for index := range recent {
+		recent[index] = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: remoteMAC + 1 + fabric.MAC(index)}, Rack: remoteRack, Sequence: 1}
+		recent[index].Withdraw(2*watermark, false)
+	}
+	f.send(&wire.Addresses{Records: recent})
+	if last := log.getLastEntry(deleted.Key); last.Supersedes(&remoteAddress) || f.edge.loggedKeys.keyCount != len(recent) {
+		t.Errorf("the last entry is %+v, and %d keys remain; expected no floor and %d keys", last, f.edge.loggedKeys.keyCount, len(recent))
+	}
+	if last := log.getLastEntry(recent[0].Key); last != recent[0] {
+		t.Errorf("the last entry of a tombstone above the watermark is %+v, expected %+v", last, recent[0])
+	}
+}
+
+func TestSupersededFloorIsNotSentAsACopy(t *testing.T) {
+	f, deleted, moved := newUnconnectedFixture(), remoteAddress, remoteAddress
+	deleted.Withdraw(1, false)
+	moved.Rack, moved.Sequence, moved.Mobility = otherRack, 2, 1
+	f.edge.RestoreRecords(&memoryLog{}, device.LoggedRecords{Addresses: []fabric.Address{deleted}})
+	f.connectReflector()
+	f.RunFor(time.Second)
+	status := newServingStatus(reflectorPeer)
+	status.IsMeshComplete = false
+	f.send(&wire.Addresses{Records: []fabric.Address{moved}}, status, &wire.Readiness{IsComplete: true, CopyEpoch: 1}, &wire.Addresses{Records: []fabric.Address{remoteAddress}})
+	if slices.Contains(f.reflector.Addresses, deleted) {
+		t.Errorf("the reflector has got the tombstone %+v, which %+v supersedes", deleted, moved)
 	}
 }

@@ -41,6 +41,7 @@ type Switch struct {
 	received packet.Packet
 	// joinedRecords is reused for one bucket of a table.
 	joinedRecords []fabric.Address
+	loggedKeys    loggedKeys
 }
 
 // New returns a switch without a table.

@@ -55,14 +55,11 @@ func (s *Set) raiseRecords(f *feed, records []fabric.Address) {
 	}
 }
 
-// replaceFloors logs each of records that supersedes its floor and would get no entry otherwise: a live one that has not moved.
+// replaceFloors overwrites each floor that one of records supersedes, so that no later answer is raised to an outdated one.
 func (s *Set) replaceFloors(records []fabric.Address) {
 	for index := range records {
-		if record := &records[index]; record.Mobility == 0 && !record.IsWithdrawn() {
-			if floor, isKnown := s.floors.byKey[record.Key]; isKnown && record.Supersedes(&floor) {
-				s.floors.byKey[record.Key] = *record
-				s.RecordLog.AppendAddress(record, s.floors.watermark)
-			}
+		if floor, isKnown := s.floors.byKey[records[index].Key]; isKnown && records[index].Supersedes(&floor) {
+			s.floors.byKey[floor.Key] = records[index]
 		}
 	}
 }
