@@ -69,7 +69,7 @@ The first draft computed the checksum after `Write`, and hung the tests under th
 **Read is not synced.** The commit marker could tell whether the last commit was synced. One empty commit after each start is simpler, and the simulator runs it too.
 
 **The name.** 0.4 and 0.5 store records that 0.3 takes for corruption, and 0.5 some that 0.4 does. Renaming the directory to `format-3` would be cleaner, but the manual and operators' scripts name `format-2/`.
-Every release refuses a directory with a higher `format-N` entry, and parses `format-03` as 3. So that empty file is the guard, and a real `format-3` is still refused by 0.5.
+Every release refuses a directory with a higher `format-N` entry, and parses `format-03` as 3. So that file is the guard, and a real `format-3` is still refused by 0.5.
 
 ## The drain file
 

@@ -65,7 +65,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A network without a port in a running rack is lost with every disk and switch | | [no node has it](lost-networks.md). The simulator restores it, as an operator would |
-| [The record log deletes a subnet at the upgrade after a rollback](bugs/record-log-deletes-subnet-after-rollback.md) | `storage/record_log_deletes_subnet_after_rollback` | |
 
 ## Third-party switches
 

@@ -17,7 +17,7 @@ One file of 48-byte entries, which a goroutine appends to (`internal/sys/recordl
 | entry | written | after a start |
 |---|---|---|
 | an address that has moved or is withdrawn, and [its successor](bugs/record-log-withdraws-reattached-vm.md) | at each change and join, without a sync. A rewrite drops those below the watermark | a *floor*: it replaces an older record of that address in an answer, while the reflector's mesh is incomplete. The reflector gets it as a copy |
-| the removal of a network or subnet | with a sync | it is in the table, as in a switch that has kept running |
+| the removal of a network or subnet | with a sync | it is in the table from the first session on, [unless 0.4 has run since](bugs/record-log-deletes-subnet-after-rollback.md) |
 | the mark of an expired rack | with a sync | it is uploaded as a running switch's is. A reflector takes it only for a link without a record |
 
 A floor adds no address, and [replaces no tombstone by a location](bugs/floor-replaces-tombstone.md), so it revives none. It needs both a higher version and a claim that is not earlier, so a later VM with that MAC wins without any clock or watermark.

@@ -17,9 +17,7 @@ func (s *Switch) RestoreRecords(log device.RecordLog, logged device.LoggedRecord
 		s.loggedKeys.addRecord(&logged.Addresses[index])
 	}
 	s.feeds.SetExpiryMarks(logged.ExpiryMarks)
-	for _, record := range logged.Removals {
-		s.device.Networks.Merge(record)
-	}
+	s.feeds.SetLoggedRemovals(logged.Removals)
 }
 
 // needsLogEntry precedes the merge of record. An entry that it replaces, such as the deletion of a VM that has started again, must not stay the last one.

@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
 
 type memoryLog struct {
@@ -88,7 +89,8 @@ func TestSwitchLogsMovesAndRemovals(t *testing.T) {
 		t.Errorf("logged %+v, expected the removal and its successor", log.records)
 	}
 	restarted := newUnconnectedFixture()
-	if restarted.edge.RestoreRecords(log, device.LoggedRecords{Removals: log.records[:1]}); restarted.edge.GetNetworks().Merge(newSubnetRecord(redNetwork, testVNI, 1)) {
+	restarted.edge.RestoreRecords(log, device.LoggedRecords{Removals: log.records[:1]})
+	if restarted.connectReflector(); restarted.edge.GetNetworks().Merge(newSubnetRecord(redNetwork, testVNI, 1)) {
 		t.Error("the restarted switch takes the removed subnet")
 	}
 }
@@ -259,5 +261,21 @@ func TestSupersededFloorIsNotSentAsACopy(t *testing.T) {
 	f.send(&wire.Addresses{Records: []fabric.Address{moved}}, status, &wire.Readiness{IsComplete: true, CopyEpoch: 1}, &wire.Addresses{Records: []fabric.Address{remoteAddress}})
 	if slices.Contains(f.reflector.Addresses, deleted) {
 		t.Errorf("the reflector has got the tombstone %+v, which %+v supersedes", deleted, moved)
+	}
+}
+
+func TestRemovalIsCanceledIfAnEarlierReleaseHasRunSince(t *testing.T) {
+	removal, restored := &vrf.Record{Key: vrf.GetSubnetKey(redNetwork, testVNI), Sequence: 20}, newSubnetRecord(redNetwork, testVNI, 5)
+	for unloggedUntil, isRemoved := range map[fabric.Timestamp]bool{0: true, 10: true, 30: false} {
+		f, log := newUnconnectedFixture(), &memoryLog{}
+		f.edge.RestoreRecords(log, device.LoggedRecords{Removals: []*vrf.Record{removal}})
+		f.reflector = f.OpenSession(reflectorPeer, wire.RoleReflector)
+		f.send(&wire.NetworkDigests{UnloggedUntil: unloggedUntil}, peeringtest.NewIntroduction(), &wire.NetworkRecords{Records: []*vrf.Record{restored}, IsFinal: true})
+		if record := f.edge.GetNetworks().Get(removal.Key); record.IsWithdrawn() != isRemoved {
+			t.Errorf("UnloggedUntil %d: the table has %+v, expected a removal: %t", unloggedUntil, record, isRemoved)
+		}
+		if isCanceled := len(log.records) == 1 && !log.records[0].IsWithdrawn(); isCanceled == isRemoved {
+			t.Errorf("UnloggedUntil %d: logged %+v, expected a cancellation: %t", unloggedUntil, log.records, !isRemoved)
+		}
 	}
 }

@@ -27,7 +27,7 @@ type networkLoad struct {
 
 // openComparison follows the start of a session.
 func (service *networkService) openComparison(p *peer, isSwitch bool) {
-	if service.load.source == nil {
+	if p.networks.UnloggedUntil = service.unloggedUntil; service.load.source == nil {
 		p.networks.Open(&service.table, p)
 	} else {
 		holdComparison(p, isSwitch)
@@ -37,13 +37,16 @@ func (service *networkService) openComparison(p *peer, isSwitch bool) {
 // holdComparison tells a switch to await the answer, because one with an empty table would otherwise count as synchronized.
 func holdComparison(p *peer, isSwitch bool) {
 	if !p.networks.IsHeld() && p.networks.Hold(nil) && isSwitch {
-		p.Send(&wire.NetworkDigests{IsPostponed: true})
+		p.Send(&wire.NetworkDigests{IsPostponed: true, UnloggedUntil: p.networks.UnloggedUntil})
 	}
 }
 
 // receiveDigests makes p the source if its table is larger by more than one step's budget, and p has not been asked yet.
 func (service *networkService) receiveDigests(now fabric.Instant, p *peer, message *wire.NetworkDigests) {
 	r := service.reflector
+	if p.neighbor != nil {
+		service.unloggedUntil = max(service.unloggedUntil, message.UnloggedUntil)
+	}
 	if message.IsPostponed || service.load.source != nil && p.networks.Hold(message) {
 		return
 	}

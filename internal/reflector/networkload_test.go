@@ -8,6 +8,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
@@ -103,5 +104,24 @@ func TestRepeatedDeclarationIsNotDistributed(t *testing.T) {
 	}
 	if observer.recordCount != 2 {
 		t.Errorf("another switch was sent %d records, expected the declaration and its withdrawal", observer.recordCount)
+	}
+}
+
+func TestSwitchIsToldTheLastTimeOfAnEarlierRelease(t *testing.T) {
+	for expected, peerTime := range map[fabric.Timestamp]fabric.Timestamp{5: 0, 7: 7} {
+		f := newStartingFixture()
+		f.reflector.BeginRestore(node.StoreMetadata{SavedAt: f.GetFabricTime(), UnloggedUntil: 5})
+		f.reflector.FinishRestore(true)
+		f.reflector.Advance(f.Now)
+		f.send(f.Connect(meshPeer, wire.RoleReflector), &wire.NetworkDigests{UnloggedUntil: peerTime})
+		client, stated := f.connectSwitch(firstSwitch, 1), fabric.Timestamp(0)
+		client.OnMessage = func(message wire.Message) {
+			if digests, isDigests := message.(*wire.NetworkDigests); isDigests {
+				stated = digests.UnloggedUntil
+			}
+		}
+		if f.send(client, &wire.NetworkDigests{}); stated != expected {
+			t.Errorf("a peer has stated %d: the switch got UnloggedUntil %d, expected %d", peerTime, stated, expected)
+		}
 	}
 }

@@ -33,6 +33,8 @@ type networkService struct {
 	vote     networkVote
 	markers  markerExchange
 	removals removalTracker
+	// unloggedUntil is the latest node.StoreMetadata.UnloggedUntil of this reflector and those that it has heard.
+	unloggedUntil fabric.Timestamp
 }
 
 // networkPeer is the part of a networkService that belongs to one session.

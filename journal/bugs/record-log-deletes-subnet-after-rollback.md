@@ -6,6 +6,16 @@
 
 **Cause:** 0.4 leaves the record logs in place, and the rollback's steps do not delete them. The logged tombstone supersedes the restored record at the next start of 0.5, however much later.
 
-**Fix:** the changelog's rollback now deletes the logs, which is the script's control. Without that step it stays open: 0.4 leaves no trace on a switch, and to the next start its restored store is a late restore, after which a removal must hold.
+**Fix:** a store without the guard file was last written by an earlier release. The reflector keeps that commit's time in the guard file, and sends it in NetworkDigests.
+A switch merges its logged removals only at its first session, and cancels those before that time. A restored backup states no time, so a removal still holds after a late restore.
+The cost: 8 bytes per session, and each restart of a switch cancels and logs again the tombstones from before the upgrade.
 
-**Test:** `storage/record_log_deletes_subnet_after_rollback`.
+| other option | why not |
+|---|---|
+| a step in the changelog that deletes the logs | the first fix. It depends on the operator |
+| detect 0.4 on the switch | 0.4 changes no persistent file there, and a switch may have been down for the whole rollback |
+| give the records of an upgraded store new sequence numbers | a reflector that has missed a removal under 0.4 would revive the subnet |
+
+**Remains:** a switch whose first reflector has neither its disk of 0.4 nor heard one that has.
+
+**Tests:** `storage/record_log_deletes_subnet_after_rollback`, `edge.TestRemovalIsCanceledIfAnEarlierReleaseHasRunSince`, `store.TestStoreKeepsTheLastTimeOfAnEarlierRelease`, `reflector.TestSwitchIsToldTheLastTimeOfAnEarlierRelease`.

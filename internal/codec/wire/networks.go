@@ -28,6 +28,8 @@ type NetworkDigests struct {
 	Weight int
 	// IsPostponed means that a reflector sends its digests, and answers those of the switch, only after it has loaded its table.
 	IsPostponed bool
+	// UnloggedUntil is the latest node.StoreMetadata.UnloggedUntil that a reflector knows.
+	UnloggedUntil fabric.Timestamp
 }
 
 // NetworkRecords carries records of the vrf.Table. A long list is encoded as several messages, of which only the last has
@@ -74,7 +76,8 @@ func appendNetworkMessage(buffer []byte, message Message) []byte {
 	output := writer{buffer: buffer}
 	switch message := message.(type) {
 	case *NetworkDigests:
-		output = output.begin(subtypeNetworkDigests).putInteger(uint64(message.Weight), 4).putBool(message.IsPostponed).putBool(len(message.Digests) > 0)
+		output = output.begin(subtypeNetworkDigests).putInteger(uint64(message.Weight), 4).putBool(message.IsPostponed).
+			putInteger(uint64(message.UnloggedUntil), 8).putBool(len(message.Digests) > 0)
 		for _, digest := range message.Digests {
 			output = output.putInteger(digest, 8)
 		}
@@ -115,7 +118,7 @@ func appendNetworkMessage(buffer []byte, message Message) []byte {
 func readNetworkMessage(input *reader, kind subtype) Message {
 	switch kind {
 	case subtypeNetworkDigests:
-		message := &NetworkDigests{Weight: int(input.readInteger(4)), IsPostponed: input.readBool()}
+		message := &NetworkDigests{Weight: int(input.readInteger(4)), IsPostponed: input.readBool(), UnloggedUntil: fabric.Timestamp(input.readInteger(8))}
 		if input.readBool() {
 			for range vrf.BucketCount {
 				message.Digests = append(message.Digests, input.readInteger(8))

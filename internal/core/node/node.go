@@ -160,6 +160,8 @@ type StoreMetadata struct {
 	// IsBackup means that an operator has restored the store, and that no reflector has committed a recovered table to it since.
 	// A commit ignores it.
 	IsBackup bool
+	// UnloggedUntil is the last SavedAt of a release before 0.5, whose switches have no record log, or zero. A commit ignores it.
+	UnloggedUntil fabric.Timestamp
 }
 
 // Retention tells whether a table may hold an address whose tombstone another node has collected.

@@ -8,6 +8,23 @@ import (
 	"bilvane.example/evpn/internal/core/vrf"
 )
 
+// SetLoggedRemovals precedes the first session.
+func (s *Set) SetLoggedRemovals(records []*vrf.Record) { s.loggedRemovals = records }
+
+// restoreRemovals merges the logged removals before any comparison. It cancels those from before unloggedUntil: an earlier release has run the
+// fabric since, as after a rollback, so the subnet may be in use again. The reflectors send each removal that still holds.
+func (s *Set) restoreRemovals(unloggedUntil fabric.Timestamp) {
+	for _, record := range s.loggedRemovals {
+		if record.Sequence >= fabric.Sequence(unloggedUntil) {
+			s.Networks.Merge(record)
+		} else {
+			// The entry of a live record has no value.
+			s.RecordLog.AppendNetworkRecord(&vrf.Record{Key: record.Key, Sequence: record.Sequence, Value: &vrf.Subnet{}})
+		}
+	}
+	s.loggedRemovals = nil
+}
+
 // receiveNetworkRecords merges records into device.Device.Networks, and passes them on across a partition of the mesh.
 func (s *Set) receiveNetworkRecords(now fabric.Instant, f *feed, message *wire.NetworkRecords) {
 	f.networks.NoteRecords(message)

@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/codec/bgp"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
@@ -50,6 +51,8 @@ type Set struct {
 	floors     floorTable
 	marks      expiryMarks
 	clock      clockFollower
+	// loggedRemovals holds those of the previous process, until restoreRemovals.
+	loggedRemovals []*vrf.Record
 }
 
 // Consumers are the components that the reflectors' messages are for.

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/vrf"
 )
@@ -18,6 +19,8 @@ type Transport interface {
 
 // Peer is the state of one session. The zero value is that of a new one.
 type Peer struct {
+	// UnloggedUntil is the value for wire.NetworkDigests. Only a reflector sets it.
+	UnloggedUntil fabric.Timestamp
 	// unsent has each bucket that the peer may lack a record of, and unsentDefinitions those in which that may be a definition.
 	unsent, unsentDefinitions bucketSet
 	// isAnswerDue means that the peer has sent its digests, and has not had the end of the answer.
@@ -59,7 +62,7 @@ func (peer *Peer) Open(table *vrf.Table, transport Transport) {
 func (peer *Peer) sendDigests(table *vrf.Table, transport Transport) {
 	if !peer.hasSentDigests {
 		peer.hasSentDigests, peer.isAnswerAwaited, peer.unechoed = true, true, nil
-		transport.Send(&wire.NetworkDigests{Digests: table.GetDigests(), Weight: table.GetWeight()})
+		transport.Send(&wire.NetworkDigests{Digests: table.GetDigests(), Weight: table.GetWeight(), UnloggedUntil: peer.UnloggedUntil})
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,25 +12,36 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/core/node"
 )
 
-// guardFileName is an empty file that 0.2 to 0.4 take for a database of format 3, so that they refuse the data directory. They would
-// set aside a database of format 2 with the records of a later release as corrupt.
+// guardFileName is a file that 0.2 to 0.4 take for a database of format 3, so that they refuse the data directory. They would
+// set aside a database of format 2 with the records of a later release as corrupt. It holds node.StoreMetadata.UnloggedUntil.
 const guardFileName = formatPrefix + "03"
 
 // createGuardFile must precede the first write to the database.
-func createGuardFile(disk vfs.FS, directory string) error {
+func createGuardFile(disk vfs.FS, directory string, unloggedUntil fabric.Timestamp) error {
 	path := filepath.Join(directory, guardFileName)
 	if _, err := disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
-		if err == nil {
-			err = file.Close()
-		}
-		if err != nil {
-			return err
-		}
+		return replaceFile(disk, path, appendChecksum(binary.BigEndian.AppendUint64(nil, uint64(unloggedUntil))))
 	}
 	return syncDirectory(disk, directory)
+}
+
+// readUnloggedUntil returns metadata.SavedAt before createGuardFile, except for a backup, which any release may have made. A damaged file counts as zero.
+func readUnloggedUntil(disk vfs.FS, directory string, metadata node.StoreMetadata) (fabric.Timestamp, error) {
+	data, err := readFile(disk, filepath.Join(directory, guardFileName))
+	if isMissing := errors.Is(err, fs.ErrNotExist); isMissing && metadata.IsBackup {
+		return 0, nil
+	} else if isMissing {
+		return metadata.SavedAt, nil
+	}
+	if payload, isValid := verifyChecksum(data); isValid && len(payload) == 8 {
+		return fabric.Timestamp(binary.BigEndian.Uint64(payload)), err
+	}
+	return 0, err
 }
 
 // listFormats returns the version of each database in directory.

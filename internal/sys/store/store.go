@@ -1,6 +1,6 @@
 // Package store keeps a reflector's addresses on disk, in Pebble.
 //
-// A data directory holds LOCK, the database in format-2/, the empty file format-03, and the last corrupt database in corrupt/.
+// A data directory holds LOCK, the database in format-2/, the file format-03, and the last corrupt database in corrupt/.
 // Open returns exactly the state after the last reported commit or a later one, or else an empty state.
 package store
 
@@ -254,6 +254,9 @@ func (store *Store) readDatabase(deliver func(part Contents)) error {
 		return db.closeAfterError(err)
 	}
 	history, err := readHistory(store.options.FS, store.databasePath)
+	if err == nil {
+		db.metadata.UnloggedUntil, err = readUnloggedUntil(store.options.FS, store.directory, db.metadata)
+	}
 	if err != nil {
 		return db.closeAfterError(err)
 	}
@@ -434,7 +437,7 @@ func (store *Store) openForCommits() error {
 			return err
 		}
 	}
-	if err := createGuardFile(store.options.FS, store.directory); err != nil {
+	if err := createGuardFile(store.options.FS, store.directory, store.metadata.UnloggedUntil); err != nil {
 		return fmt.Errorf("%w: %w", errWriteFailed, err)
 	}
 	if err := store.renameFormat1(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -87,5 +88,26 @@ func TestInterruptedConversionLosesNothing(t *testing.T) {
 		}
 		requireNoError(t, store.Close())
 		checkReleasedStore(t, readContents(t, "/data", disk.memory))
+	}
+}
+
+func TestStoreKeepsTheLastTimeOfAnEarlierRelease(t *testing.T) {
+	for _, isBackup := range []bool{false, true} {
+		directory := t.TempDir()
+		requireNoError(t, os.CopyFS(directory, os.DirFS(releasedStore)))
+		savedAt := readContents(t, directory, nil).Metadata.SavedAt
+		expected := savedAt
+		if isBackup {
+			expected = 0
+			requireNoError(t, os.WriteFile(filepath.Join(getFormatPath(directory, 1), restoredFileName), encodeRestoredFile(savedAt), 0o600))
+		}
+		for startCount := range 3 {
+			store, contents := openStore(t, directory, Options{})
+			if contents.Metadata.UnloggedUntil != expected {
+				t.Errorf("IsBackup %t, start %d: UnloggedUntil is %d, expected %d", isBackup, startCount, contents.Metadata.UnloggedUntil, expected)
+			}
+			requireNoError(t, store.commitAndWait(&node.StoreBatch{Metadata: node.StoreMetadata{SavedAt: contents.Metadata.SavedAt + 1}}))
+			requireNoError(t, store.Close())
+		}
 	}
 }

@@ -4,7 +4,7 @@
 The reflectors and switches are upgraded, and subnet 102 is removed. The fabric then goes back to 0.4 with its backup, as CHANGELOG.md
 says, and guests use that subnet. The next upgrade deletes it, and reports nothing.
 
-Cause: 0.4 leaves the record log in place. Switch.RestoreRecords (internal/edge/recordlog.go) merges its tombstone, which supersedes the
+Cause: 0.4 leaves the record log in place. Switch.RestoreRecords (internal/edge/recordlog.go) merged its tombstone, which superseded the
 restored record. --control deletes the logs at the rollback.
 """
 import glob
