@@ -31,7 +31,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | [A cut-off ingress drops its copy](bugs/copy-revisits-switch.md) | | no seed is known for the remainder, in which promises 1 and 5 contradict each other |
 | [A starting switch applies an expiry while it is cut off](bugs/final-campaign.md#a-starting-switch-applies-an-expiry-while-it-is-cut-off) | `starting-switch-applies-expiry-while-cut-off` | |
 | [An on-demand switch keeps a vacated rack](bugs/on-demand-switch-keeps-vacated-rack.md) | `forwarding/on_demand_switch_keeps_vacated_rack` | |
-| [A staggered restart revives an expired rack](bugs/staggered-restart-revives-expired-rack.md) | `core/staggered_restart_revives_expired_rack` | |
 
 ## A wait can be long
 

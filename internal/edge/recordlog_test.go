@@ -279,3 +279,26 @@ func TestRemovalIsCanceledIfAnEarlierReleaseHasRunSince(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedSwitchInheritsTheLoggedMarkOfItsRack(t *testing.T) {
+	for name, test := range map[string]struct {
+		writer    config.Peer
+		later     []fabric.Attachment
+		isExpired bool
+	}{
+		"own mark":          {self, nil, true},
+		"mark of a sibling": {remoteSwitch, nil, true},
+		"rack has returned": {self, []fabric.Attachment{{Rack: localRack, Switch: remoteSwitch.RouterID, Sequence: 100, Endpoint: remoteSwitch.Address}}, false},
+	} {
+		f := newUnconnectedFixture()
+		f.BeforeStep = nil
+		f.RunFor(time.Second)
+		mark := fabric.Attachment{Rack: localRack, Switch: test.writer.RouterID, Sequence: 50, Endpoint: test.writer.Address, IsExpired: true}
+		f.edge.RestoreRecords(&memoryLog{}, device.LoggedRecords{ExpiryMarks: []fabric.Attachment{mark}})
+		f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+		f.send(&wire.Attachments{Records: test.later}, newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
+		if f.RunFor(2 * time.Second); f.edge.links.Find(localRack).GetAttachment().IsExpired != test.isExpired {
+			t.Errorf("%s: the link is %+v, expected IsExpired %t", name, f.edge.links.Find(localRack).GetAttachment(), test.isExpired)
+		}
+	}
+}

@@ -6,6 +6,6 @@
 
 **Cause:** a switch logs no mark of its own link, and a sibling's only if it has that when the rack expires. Without a mark it announces its link as not expired. That record is the rack's latest, so the marks that other switches upload later have no effect.
 
-**Fix:** none yet.
+**Fix:** a switch logs the marks of its own racks too, and its link inherits one before the first session. That record follows the mark's sequence number, so any later one on a reflector outranks it.
 
-**Test:** `core/staggered_restart_revives_expired_rack`.
+**Test:** `core/staggered_restart_revives_expired_rack`, `edge.TestRestartedSwitchInheritsTheLoggedMarkOfItsRack`.

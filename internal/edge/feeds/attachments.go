@@ -62,7 +62,7 @@ func (s *Set) requestAttachments(f *feed) {
 // uploadOrphanedAttachments restores what no disk holds, and no node may write again: the links of a VTEP that has left the
 // gateway's configuration, and the marks of an expired rack whose switches have stopped. Only these records hide their addresses.
 func (s *Set) uploadOrphanedAttachments(f *feed) {
-	if records := append(s.paths.ListThirdPartyAttachments(), s.paths.ListExpiredAttachments()...); len(records) > 0 {
+	if records := append(s.paths.ListThirdPartyAttachments(), s.selectForeignMarks(s.paths.ListExpiredAttachments())...); len(records) > 0 {
 		f.connection.Send(&wire.Attachments{Records: records})
 	}
 }

@@ -1,6 +1,8 @@
 package feeds
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/edge/paths"
@@ -43,7 +45,22 @@ func (s *Set) LogExpiryMarks() {
 
 // uploadLoggedMarks gives the reflector of f the marks of the previous process, which it takes only for a link without a record.
 func (s *Set) uploadLoggedMarks(f *feed) {
-	if !s.HasTable && len(s.marks.logged) > 0 {
-		f.connection.Send(&wire.Attachments{Records: s.marks.logged})
+	if marks := s.selectForeignMarks(s.marks.logged); !s.HasTable && len(marks) > 0 {
+		f.connection.Send(&wire.Attachments{Records: marks})
+	}
+}
+
+// selectForeignMarks returns those of marks that other switches have written.
+func (s *Set) selectForeignMarks(marks []fabric.Attachment) []fabric.Attachment {
+	return slices.DeleteFunc(slices.Clone(marks), func(mark fabric.Attachment) bool { return mark.Switch == s.Config.RouterID })
+}
+
+// inheritLoggedMarks precedes each session. The first record of a link is its rack's latest, so one without the mark would end the expiry.
+// Any later record of a reflector outranks the mark, whose sequence number precedes the start.
+func (s *Set) inheritLoggedMarks(now fabric.Instant) {
+	for index := 0; index < len(s.marks.logged) && !s.HasTable; index++ {
+		if l := s.links.Find(s.marks.logged[index].Rack); l != nil {
+			s.links.SupersedeAttachment(now, l, &s.marks.logged[index])
+		}
 	}
 }

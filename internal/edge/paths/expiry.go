@@ -44,11 +44,11 @@ func (s *Selector) GetExpiredRacks() fabric.ExpiredRacks { return s.topology.exp
 // GetExpiryVersion returns a number that rises whenever a rack expires or returns.
 func (s *Selector) GetExpiryVersion() uint32 { return s.topology.expiryVersion }
 
-// ListExpiredAttachments returns the other switches' marked links of the expired racks.
+// ListExpiredAttachments returns the marked links of the expired racks.
 func (s *Selector) ListExpiredAttachments() (records []fabric.Attachment) {
 	for _, id := range slices.Sorted(maps.Keys(s.topology.expired)) {
 		for _, m := range s.topology.getOrCreateRack(id).members {
-			if m.isExpired && m.id != s.Config.RouterID {
+			if m.isExpired {
 				records = append(records, fabric.Attachment{Rack: id, Switch: m.id, Sequence: m.sequence, Endpoint: m.remote.Endpoint, State: m.state, IsExpired: true})
 			}
 		}

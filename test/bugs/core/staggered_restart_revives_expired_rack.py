@@ -4,8 +4,8 @@
 Rack 1 has two switches. It fails and expires, and one of them is then stopped. Every other reflector and switch restarts with its disk,
 switch-3 6 s after the others. The address is live again on every node, and cannot expire while that switch is stopped.
 
-Cause: ListExpiredAttachments (internal/edge/paths/expiry.go) omits a switch's own mark, and a switch takes none from its log. So switch-2
-may announce its link without one. That record is the rack's latest, and outranks the marks of switch-3. --control starts all together.
+Cause: ListExpiredAttachments (internal/edge/paths/expiry.go) omitted a switch's own mark, and a switch took none from its log. So switch-2
+could announce its link without one. That record is the rack's latest, and outranks the marks of switch-3. --control starts all together.
 """
 import time
 
