@@ -30,7 +30,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | [A copy follows its original](bugs/copy-revisits-switch.md) | `TestKnownReversionOfCopyToThePathOfItsOriginal` in `internal/edge` | |
 | [A cut-off ingress drops its copy](bugs/copy-revisits-switch.md) | | no seed is known for the remainder, in which promises 1 and 5 contradict each other |
 | [A starting switch applies an expiry while it is cut off](bugs/final-campaign.md#a-starting-switch-applies-an-expiry-while-it-is-cut-off) | `starting-switch-applies-expiry-while-cut-off` | |
-| [An on-demand switch keeps a vacated rack](bugs/on-demand-switch-keeps-vacated-rack.md) | `forwarding/on_demand_switch_keeps_vacated_rack` | |
+| [An on-demand switch keeps a vacated rack](bugs/on-demand-switch-keeps-vacated-rack.md) | | by reading: the list is lost with a session, or the reflector was away |
 
 ## A wait can be long
 

@@ -130,7 +130,11 @@ func (keys *filteredKeys) findGroups(record *fabric.Address) slotGroups {
 }
 
 // keyFilter holds the keys of one such import. A key that enters a filter after its change is followed by an answer.
-type keyFilter struct{ keys keySet }
+type keyFilter struct {
+	keys keySet
+	// missedRacks has, in ascending order, the racks that were listed as vacated while the switch had no working session.
+	missedRacks []fabric.RackID
+}
 
 func (filter *keyFilter) contains(record *fabric.Address) bool {
 	return filter.keys.contains(hashMACKey(record.VNI, record.MAC)) || record.IP != 0 && filter.keys.contains(hashIPKey(record.VNI, record.IP))

@@ -335,12 +335,30 @@ func (s *Server) sendVacatedRacks(now fabric.Instant) {
 			delete(v.vnis, vni)
 			continue
 		}
-		vacated := wire.HostingRacks{VNI: vni, IsVacated: true, Racks: segment.TakeVacatedRacks()}
+		vacated := segment.TakeVacatedRacks()
 		for _, p := range s.peers {
-			if len(vacated.Racks) > 0 && p.isIntroduced && !p.isSuspended && p.partial.filters.Get(vni) != nil {
-				p.stream.flush(false)
-				p.transport.Send(&vacated)
+			if filter := p.partial.filters.Get(vni); filter != nil {
+				p.partial.sendVacatedRacks(&segment.Segment, filter, vacated)
 			}
 		}
+	}
+}
+
+// sendVacatedRacks sends racks and those of filter.missedRacks that are still vacant. Without a working session it adds racks to those.
+func (partial *partialSession) sendVacatedRacks(segment *table.Segment, filter *keyFilter, racks []fabric.RackID) {
+	p := partial.peer
+	if len(filter.missedRacks) > 0 {
+		racks = slices.DeleteFunc(append(filter.missedRacks, racks...), func(rack fabric.RackID) bool {
+			_, isHosting := slices.BinarySearch(segment.ListHostingRacks(), rack)
+			return isHosting
+		})
+		slices.Sort(racks)
+		racks, filter.missedRacks = slices.Compact(racks), nil
+	}
+	if !p.isIntroduced || p.isSuspended {
+		filter.missedRacks = slices.Clone(racks)
+	} else if len(racks) > 0 {
+		p.stream.flush(false)
+		p.transport.Send(&wire.HostingRacks{VNI: segment.VNI(), IsVacated: true, Racks: racks})
 	}
 }

@@ -17,6 +17,7 @@ type partialAnswerFixture struct {
 	received     table.Segment
 	isPartial    bool
 	answerDigest uint64
+	vacatedRacks []fabric.RackID
 }
 
 const partialRackCount = 8
@@ -38,7 +39,9 @@ func newPartialAnswerFixture(t *testing.T) *partialAnswerFixture {
 func (f *partialAnswerFixture) Send(message wire.Message) {
 	switch message := message.(type) {
 	case *wire.HostingRacks:
-		f.isPartial = true
+		if f.isPartial = true; message.IsVacated {
+			f.vacatedRacks = append(f.vacatedRacks, message.Racks...)
+		}
 	case *wire.Addresses:
 		for index := 0; (message.IsBulk || f.answerDigest != 0) && index < len(message.Records); index++ {
 			f.received.Merge(&message.Records[index])
@@ -94,6 +97,31 @@ func TestAnswerStaysPartialIfTheTableShrinksBetweenItsSteps(t *testing.T) {
 	}
 	if !f.isPartial || f.received.CountRecords() != 2 {
 		t.Errorf("the answer has %d records with isPartial %t, expected the 2 of rack 1", f.received.CountRecords(), f.isPartial)
+	}
+}
+
+func TestSuspendedSwitchGetsTheRacksThatAreStillVacated(t *testing.T) {
+	f := newPartialAnswerFixture(t)
+	for f.deliver(t, &f.recordingSession, newRepairRequest()); f.peer.HasRequests(); {
+		f.peer.SendAnswers()
+	}
+	sendVacatedRacks := func() {
+		f.now = f.now.Add(vacancyInterval)
+		f.server.sendVacatedRacks(f.now)
+	}
+	f.peer.SetSuspended(f.now, true)
+	for _, record := range f.records {
+		if record.Rack == 2 || record.Rack == 3 {
+			record.Withdraw(1, false)
+			f.server.MergeAddress(f.now, &record)
+		}
+	}
+	sendVacatedRacks()
+	f.addAddress(filteredVNI, 3)
+	f.peer.SetSuspended(f.now, false)
+	sendVacatedRacks()
+	if sendVacatedRacks(); !slices.Equal(f.vacatedRacks, []fabric.RackID{2}) {
+		t.Errorf("the switch got the vacated racks %v, expected only rack 2, once", f.vacatedRacks)
 	}
 }
 
