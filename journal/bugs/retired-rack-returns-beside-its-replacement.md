@@ -13,6 +13,7 @@ A guest of the retired rack sends 20 of 20 datagrams to the VNI's next tenant, a
 
 **Cause:** `Rollout.checkReusedRacks` tests only the process that has the ID now, and only before the rack's first link. It ignores the entry's `listen`, a skipped switch, and a changed link address. So [the earlier fix](skipped-process-reconnects-retired-rack.md) is incomplete.
 
-**Fix:** none yet. A rollout could refuse to permit a retired ID on a skipped switch, and to give a link with that ID the address of a skipped process.
+**Fix:** a rollout adds or moves no link of a retired ID while its process is skipped, and permits none on a skipped switch. The exemption for a rack that has a link is gone, because that link may lead to another process.
+The cost: such a rack gets no further switch while its process is down, until the entry of `retired_racks` is deleted.
 
-**Tests:** `storage/skipped_switch_reconnects_retired_rack`, `storage/rack_moved_to_skipped_process_reconnects_retired_rack`.
+**Tests:** `storage/skipped_switch_reconnects_retired_rack`, `storage/rack_moved_to_skipped_process_reconnects_retired_rack`, `operator.TestRolloutConnectsNoRetiredIDOfSkippedProcess`.

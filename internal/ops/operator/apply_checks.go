@@ -66,28 +66,37 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 	return err
 }
 
-// checkReusedRacks refuses the first link of a rack with a retired ID whose process is skipped. That may still have the retired rack's VMs.
+// checkReusedRacks refuses a link of a rack with a retired ID if either end is skipped. A process may still have the retired rack's VMs, and
+// a switch its link to those.
 func (rollout *Rollout) checkReusedRacks() error {
 	if len(rollout.Skipped) == 0 || rollout.inventory == nil {
 		return nil
 	}
 	for _, rack := range rollout.inventory.ListRetiredRacks() {
-		hasLink := slices.ContainsFunc(rollout.segments, func(segment api.EthernetSegmentInfo) bool { return segment.Rack == rack && len(segment.Members) > 0 })
-		for _, host := range rollout.nodes.ListRackProcesses(rack) {
-			if !hasLink && slices.ContainsFunc(rollout.Skipped, func(skip Skip) bool { return skip.Node == host.Name }) && rollout.addsLink(rack) {
-				return fmt.Errorf("%w: rack %d has a retired ID, and %s, which may still have the retired rack's VMs, does not answer; "+
-					"start it with its rendered file first, or delete the entry of retired_racks if it has already run with that", ErrRefused, rack, host.Name)
+		for _, member := range rollout.nodes.Nodes {
+			if !slices.Contains(member.Racks, rack) || !slices.ContainsFunc(rollout.Skipped, func(skip Skip) bool { return skip.Node == member.Name }) {
+				continue
+			}
+			if member.Role == api.RoleRack && rollout.addsLink(rack) || member.Role == api.RoleSwitch && rollout.addsPermission(fmt.Sprintf("switches[%v]", member.RouterID), rack) {
+				return fmt.Errorf("%w: rack %d has a retired ID, and %s, whose file may still connect the retired rack's VMs, does not answer; "+
+					"start it with its rendered file first, or delete the entry of retired_racks if every node has already run with that", ErrRefused, rack, member.Name)
 			}
 		}
 	}
 	return nil
 }
 
-// addsLink reports whether a switch gains a link to rack, or a reflector permits one. A new switch starts with its links.
+// addsLink reports whether a switch gains a link to rack or changes its address, or a reflector permits one. A new switch starts with its links.
 func (rollout *Rollout) addsLink(rack fabric.RackID) bool {
+	return rollout.addsPermission("switches[", rack) ||
+		slices.ContainsFunc(rollout.Differences, func(difference *Difference) bool { return findLinkChange(difference.Changes, rack).To != "" })
+}
+
+// addsPermission reports whether a reflector adds rack to a switch, under a key with keyPrefix.
+func (rollout *Rollout) addsPermission(keyPrefix string, rack fabric.RackID) bool {
 	return slices.ContainsFunc(rollout.Differences, func(difference *Difference) bool {
-		return findLinkChange(difference.Changes, rack).To != "" || slices.ContainsFunc(difference.Changes, func(change api.ConfigChange) bool {
-			return isRackListKey(change.Key, "switches[") && slices.Contains(parseRackList(change.To), rack) && !slices.Contains(parseRackList(change.From), rack)
+		return slices.ContainsFunc(difference.Changes, func(change api.ConfigChange) bool {
+			return isRackListKey(change.Key, keyPrefix) && slices.Contains(parseRackList(change.To), rack) && !slices.Contains(parseRackList(change.From), rack)
 		})
 	})
 }

@@ -96,12 +96,17 @@ func TestRolloutConnectsNoRetiredIDOfSkippedProcess(t *testing.T) {
 		skipped            string
 		hasLink, isRefused bool
 	}{
-		{link, "racks-1", false, true}, {permission, "racks-1", false, true}, {link, "racks-1", true, false}, {link, "racks-2", false, false},
+		{link, "racks-1", false, true}, {permission, "racks-1", false, true}, {link, "racks-1", true, true}, {link, "racks-2", false, false},
 		{api.ConfigChange{Key: permission.Key, From: "3", To: "1,3"}, "racks-1", false, false},
+		{api.ConfigChange{Key: link.Key, From: "127.0.0.1:2", To: link.To}, "racks-1", true, true},
+		{permission, "leaf-8", false, true}, {permission, "leaf-9", true, false}, {link, "leaf-8", true, false},
 	} {
 		f := newInventoryFabric(t)
 		f.Inventory = requireResult(f.Inventory.Remove(deploy.Removal{Racks: []fabric.RackID{3}, RetiredAt: time.Now(), HasRecords: true}))
-		f.Nodes = []*Node{{Name: "racks-1", Role: api.RoleRack, Racks: []fabric.RackID{1, 3}}}
+		f.Nodes = []*Node{
+			{Name: "racks-1", Role: api.RoleRack, Racks: []fabric.RackID{1, 3}},
+			{Name: "leaf-8", Role: api.RoleSwitch, RouterID: 8, Racks: []fabric.RackID{1, 3}}, {Name: "leaf-9", Role: api.RoleSwitch, RouterID: 9, Racks: []fabric.RackID{3}},
+		}
 		target := f.addMockNode(t, "rr-1", api.RoleReflector, getSettledStatus, func(*admin.Server) {})
 		rollout := &Rollout{
 			nodes: f, inventory: f.Inventory, survey: &Survey{}, Skipped: []Skip{{Node: testCase.skipped}},

@@ -4,7 +4,7 @@
 The process of racks 1 and 3 is down while rack 3 is retired and its VNI goes to another tenant. A new rack 3 starts on another process,
 and is later moved to the first with --skip-unreachable. That boots with its old file. A guest of the retired rack reaches the next tenant.
 
-Cause: Rollout.checkReusedRacks (internal/ops/operator/apply_checks.go) accepts any rack that already has a link, also if the rollout
+Cause: Rollout.checkReusedRacks (internal/ops/operator/apply_checks.go) accepted any rack that already had a link, also if the rollout
 changes the address of that link. --control uses the ID 4.
 """
 from harness.deployment import run_scenario

@@ -5,7 +5,7 @@ The process of racks 1 and 3 and its switch are down while rack 3 is retired and
 process, with links to that switch and a working one, is applied with --skip-unreachable. Both nodes boot with their old files.
 A guest of the retired rack reaches the next tenant.
 
-Cause: Rollout.checkReusedRacks (internal/ops/operator/apply_checks.go) tests only the new rack's process. The reflectors permit
+Cause: Rollout.checkReusedRacks (internal/ops/operator/apply_checks.go) tested only the new rack's process. The reflectors permitted
 rack 3 on the skipped switch, whose link with that ID still leads to the former process. --control uses the ID 4.
 """
 from harness.deployment import run_scenario
