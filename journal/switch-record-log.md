@@ -55,6 +55,9 @@ The file takes 48 bytes per entry, for up to twice the changes since the waterma
 
 The explorer has a switch of its own, so it does not run the floors. Before they landed, 1,400 further seeds (aging, routing, on demand, recovery) and 300 dense ones with routing had no wrong answer, with every log kept, and each of their 7 missed deadlines also without the log.
 
+After the fixes of the stale tombstone, the rollback and the switch's own mark, 800 seeds from 981000000 with routing (300 dense, 200 on demand, 300 recovery) had no wrong answer, and 13 missed deadlines instead of 12.
+The scenario of the further one, dense 981000152, fails under 3 of 30 seeds, and under 2 before.
+
 ## What remains
 
 - A power loss takes the moves of the last 30 s or so, and a crash those of one step.
