@@ -323,3 +323,29 @@ It misses the targets of half of 0.3's move p99, of 10 cores, and of a blackout 
 | `on_demand`, with `--routing` | 661300000 | 300 | 1 | 2 |
 
 The journal [lists those seeds](bugs/final-campaign.md).
+
+## The reference fabric at 88ae86c8
+
+Release 0.4 and a build of 0.5 (88ae86c8) ran alternately. Each was judged by its own checker.
+The host was busy, so compare runs of similar steal time.
+
+| figure | limit | 0.4 | 0.5 |
+|---|---|---|---|
+| steal time, s | | 296, 230, 35 | 267, 177, 1 |
+| violations | 0 | 0, **1,313** missed deadlines, 0 | **745** and **701** missed deadlines, 0 |
+| false detections | | 136, 2,345, 0 | 1,778, 1,570, 0 |
+| outage, max, ms | 500 | 341, 671, 60 | 1,577, 574, 57 |
+| detection to last switch, max, ms | 500 | 363, 350, 81 | 246, 1,580, 145 |
+| move to last switch, p50, ms | | 78, 88, 55 | 110, 83, 57 |
+| p99, ms | 1,000 | 444, 1,461, 82 | 1,220, 1,139, 95 |
+| p99 during a resync, ms | 1,000 | 394, 1,426, 154 | 497, 544, 145 |
+| `move_blackout_ms`, p99 | | 204, 1,176, 33 | 571, 480, 58 |
+| reflector restart, empty disk, s | 10 | 4.6, 5.1, 4.3 | 5.8, 5.0, 4.3 |
+| restarted switch's `forwarding_s` | | 2.8, 2.4, 2.0 | 3.2, 2.6, 2.1 |
+| cold start, s | | 61, 59, 54 | 60, 61, 40 |
+| RSS, median switch, MB | | 60, 60, 60 | 67, 67, 67 |
+| RSS, median reflector, MB | | 221, 227, 228 | 237, 238, 238 |
+| cores | | 20.7, 22.4, 16.6 | 22.3, 23.3, 18.6 |
+
+**On this load, 0.5 is no faster than 0.4, and costs more:** 7 MB per switch, mostly for the [index of IPs](ip-owner-function.md), and 1 to 2 more cores. Neither keeps its deadlines reliably under heavy steal time.
+[Three more pairs](first-fixes-of-0.5.md#the-reference-fabric), of an earlier build, had no violation in 0.5 and one run with late moves in 0.4.
