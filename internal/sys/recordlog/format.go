@@ -120,33 +120,3 @@ func decodeEntries(data []byte) (contents device.LoggedRecords, damagedCount int
 	contents.ExpiryMarks = slices.DeleteFunc(keepLast(contents.ExpiryMarks, fabric.CompareLinks), func(record fabric.Attachment) bool { return !record.IsExpired })
 	return contents, damagedCount
 }
-
-// compactEntries returns the entries that decodeEntries keeps, without the addresses that every reflector has stored by watermark.
-// It overwrites data, which holds whole entries.
-func compactEntries(data []byte, watermark fabric.Timestamp) []byte {
-	var others []byte
-	for entry := range slices.Chunk(data, entrySize) {
-		if entry[0] != kindAddress {
-			others = append(others, entry...)
-		}
-	}
-	seen, start := make(map[fabric.Key]struct{}, len(data)/entrySize/2), len(data)
-	for offset := len(data) - entrySize; offset >= 0; offset -= entrySize {
-		if entry := data[offset:][:entrySize]; entry[0] == kindAddress && isIntact(entry) {
-			address, seenCount := decodeAddress(entry), len(seen)
-			if seen[address.Key] = struct{}{}; len(seen) > seenCount && !address.PrecedesWatermark(watermark) {
-				start -= entrySize
-				copy(data[start:], entry)
-			}
-		}
-	}
-	data = data[:copy(data, data[start:])]
-	contents, _ := decodeEntries(others)
-	for _, record := range contents.Removals {
-		data = appendNetworkRecord(data, kindRemoval, record)
-	}
-	for index := range contents.ExpiryMarks {
-		data = appendAttachment(data, &contents.ExpiryMarks[index])
-	}
-	return data
-}

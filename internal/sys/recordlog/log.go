@@ -3,11 +3,14 @@
 package recordlog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,8 +24,9 @@ import (
 )
 
 const (
-	// The file is rewritten once it has grown by minGrowth, and by its size after the last rewrite.
-	minGrowth = 1 << 20
+	// The file is rewritten once it has growthFactor times its size after the last rewrite, plus one to three times minGrowth.
+	// All switches log at about the same rate, and on one host their rewrites must not coincide.
+	growthFactor, minGrowth = 3, 4 << 20
 	// maxPendingSize bounds the addresses that wait for a stalled or failing disk.
 	maxPendingSize = 4 << 20
 	// The buffer of pending entries is kept up to retainedSize, or retainedFactor times the last batch.
@@ -63,25 +67,36 @@ func GetPath(configPath string) string {
 // Open reads the file at path, which is created at the first entry.
 func Open(path string, logger *slog.Logger) (*Log, device.LoggedRecords) {
 	log := &Log{path: path, logger: logger, wakeup: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{}), probes: make(chan chan struct{})}
-	data, err := readFile(path)
-	contents, damagedCount := decodeEntries(data)
-	if err != nil || damagedCount > 0 {
-		logger.Warn("cannot read all of the record log", "path", path, "damaged_entries", damagedCount, "error", err)
+	var compacted bytes.Buffer
+	c := newCompaction(&compacted, math.MinInt64)
+	size, err := log.compactFile(c)
+	contents, _ := decodeEntries(compacted.Bytes())
+	if err != nil || c.damagedCount > 0 {
+		logger.Warn("cannot read all of the record log", "path", path, "damaged_entries", c.damagedCount, "error", err)
 	}
-	log.size, log.rewriteSize = len(data), 2*entrySize*(len(contents.Addresses)+len(contents.Removals)+len(contents.ExpiryMarks))+minGrowth
-	if len(data)%entrySize != 0 {
-		log.rewriteSize = 0
+	if log.size = size; size%entrySize == 0 {
+		log.rewriteSize = drawRewriteSize(c.size)
 	}
 	go log.runWriter()
 	return log, contents
 }
 
-func readFile(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+func drawRewriteSize(size int) int { return growthFactor*size + minGrowth + rand.IntN(2*minGrowth) }
+
+// compactFile adds the file to c, if it exists, finishes c, and returns the file's size.
+func (log *Log) compactFile(c *compaction) (size int, err error) {
+	file, err := os.Open(log.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return 0, c.finish()
+	} else if err != nil {
+		return 0, err
 	}
-	return data, err
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return int(info.Size()), errors.Join(c.addFile(file, int(info.Size())), c.finish())
 }
 
 // AppendAddress implements device.RecordLog.
@@ -240,15 +255,12 @@ func (log *Log) rewriteFile(batch []byte, watermark fabric.Timestamp) error {
 		return err
 	}
 	defer replacement.Discard()
-	data, err := readFile(log.path)
-	if err != nil {
+	c := newCompaction(replacement, watermark)
+	c.addEntries(batch)
+	if _, err := log.compactFile(c); err != nil {
 		return err
 	}
-	data = compactEntries(append(data[:len(data)-len(data)%entrySize], batch...), watermark)
-	log.size, log.rewriteSize = len(data), 2*len(data)+minGrowth
-	if _, err := replacement.Write(data); err != nil {
-		return err
-	}
+	log.size, log.rewriteSize = c.size, drawRewriteSize(c.size)
 	return replacement.Commit()
 }
 

@@ -1,6 +1,8 @@
 package recordlog
 
 import (
+	"bytes"
+	"errors"
 	"log/slog"
 	"math"
 	"os"
@@ -82,13 +84,16 @@ func TestRewriteDropsOnlyWhatPrecedesTheWatermark(t *testing.T) {
 	path, removal := filepath.Join(t.TempDir(), "records"), &vrf.Record{Key: vrf.GetNetworkKey(7), Sequence: 1}
 	appendEntries(path, 0, []fabric.Address{makeAddress(1, 98), makeAddress(2, 99)}, removal)
 	var moves []fabric.Address
-	for index := range 2 * minGrowth / entrySize {
+	for index := range 4 * minGrowth / entrySize {
 		moves = append(moves, makeAddress(3, 100+index))
 	}
-	appendEntries(path, 100, moves)
+	// A process keeps at most maxPendingSize for its writer.
+	for part := range slices.Chunk(moves, maxPendingSize/entrySize/2) {
+		appendEntries(path, 100, part)
+	}
 	expectContents(t, path, device.LoggedRecords{Addresses: []fabric.Address{makeAddress(2, 99), moves[len(moves)-1]}, Removals: []*vrf.Record{removal}})
-	if info, err := os.Stat(path); err != nil || info.Size() > 2*minGrowth {
-		t.Errorf("the file is %+v with the error %v, expected at most %d bytes", info, err, 2*minGrowth)
+	if info, err := os.Stat(path); err != nil || info.Size() > 3*minGrowth+entrySize*4*growthFactor {
+		t.Errorf("the file is %+v with the error %v, expected at most %d bytes beyond its entries", info, err, 3*minGrowth)
 	}
 }
 
@@ -109,7 +114,12 @@ func FuzzDecodeEntries(f *testing.F) {
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected, _ := decodeEntries(data)
-		contents, damagedCount := decodeEntries(compactEntries(slices.Clone(data[:len(data)-len(data)%entrySize]), math.MinInt64))
+		var compacted bytes.Buffer
+		c := newCompaction(&compacted, math.MinInt64)
+		if err := errors.Join(c.addFile(bytes.NewReader(data), len(data)), c.finish()); err != nil {
+			t.Fatal(err)
+		}
+		contents, damagedCount := decodeEntries(compacted.Bytes())
 		if damagedCount > 0 || !slices.Equal(contents.Addresses, expected.Addresses) || !slices.Equal(contents.ExpiryMarks, expected.ExpiryMarks) || !reflect.DeepEqual(contents.Removals, expected.Removals) {
 			t.Errorf("a rewrite leaves %+v and %d damaged entries, expected %+v", contents, damagedCount, expected)
 		}
