@@ -31,7 +31,7 @@ the median move spent 665 ms between its first and its last reflector. A reflect
 | The pending changes keep their memory between standby batches | The table shrank and grew with each batch: 110 KB/s per switch, and page faults | the same: `addPending` 0.79 → 0.58 cores |
 
 **A fixed `nice 10` was a regression.** With 80 switches and 8 recovering reflectors on 4 cores, another developer (a model) counted 727 to 2,353 false detections and up to 8 late failovers, against at most 41 and none at `nice 4`.
-So the increment follows the switches per reflector: 4 up to 15 of them, and 10 from 49.
+So the increment then followed the switches per reflector, until [that failed too](#the-regression-at-full-size).
 
 A tenant segment with over a quarter of its process's waiting moves loses their order, and takes turns. Five tenants that burst with moves at once count as an overload.
 
@@ -78,6 +78,12 @@ A VM that moves again within the delay of the backlog starts anew in its next ra
 | switches: frames, tasks, joins and timers | 4.6 | |
 | reflectors: feeds and answers 2.2, input 1.6, the store 0.9, garbage 0.5, the rest 1.5 | 6.7 | |
 | rack processes | 2.1 | |
+
+## The regression at full size
+
+**The higher `nice` is undone.** Its one passing run was of a quiet machine, and had no partner at `nice 4`. On a fresh machine `scenarios/capacity.yaml` then [collapsed](figures-of-the-speed-work.md), far worse than in 0.4, with over 200,000 false detections.
+Its first 20 s at c6e070f3, one run each, had 57,679 false detections, a median move of 22 s and a start of 64 s at `nice 10`, and 2,996, 5.2 s and 46 s at `nice 4`. Once the host is saturated, such switches miss their BFD.
+What saturated it was [the switches' record log](switch-record-log.md#what-failed).
 
 ## A late move can delay broadcasts
 

@@ -48,10 +48,22 @@ Each ordinary system call wakes the runtime's monitor thread. A write to a tmpfs
 | a removal that awaits every rack | blocks on any dead one |
 | a rack that distrusts its definitions after a pause | a rack that is cut off cannot tell that from the loss of every router |
 
-**At 10,000 moves/s the log took about a tenth of the machine,** which those runs had not shown. Its buffer was dropped after each batch of over 4 KiB and grew again, and a rewrite sorted every entry, on the switch's only thread.
-The buffer now stays, and a rewrite is one backward pass. `BenchmarkAppend`, three alternating runs: 760 to 1,070 ns and 671 bytes of garbage per entry, then 450 to 530 and 219.
+**At 10,000 moves/s the log overloaded the machine,** which those runs had not shown. Its buffer was dropped after each batch of over 4 KiB, and grew again. A rewrite read the whole file into new memory and sorted it, on the switch's only thread.
+And all 1,500 switches reached the first 1 MiB together, so their rewrites took over 8 cores. The first 20 s of `scenarios/capacity.yaml` with its two link faults, on 32 cores at `nice` 4, one run per row, in this order:
 
-The file takes 48 bytes per entry, for up to twice the changes since the watermark: 19 MB at 300 a second with the default retention, and 0.9 MB after the first minute.
+| build | late moves | other violations | move p50 / p99, ms | cores | other work |
+|---|---|---|---|---|---|
+| c6e070f3 | 213,888 | 374, and final mismatches | 5,167 / 22,631 | 28.1 | up to 3 cores |
+| 0.4 | 96,502 | 0 | 729 / 5,569 | 25.9 | some |
+| the buffer stays, and a rewrite is one backward pass | 139,214 | 404 | 1,526 / 6,932 | 29.0 | 1.6 cores |
+| 0.4 | 4,921 | 0 | 303 / 1,562 | 28.1 | none |
+| no log | 0 | 0 | 221 / 311 | 26.5 | none |
+| a rewrite works in chunks of 24 KiB, at three times the size plus a random 4 to 12 MiB | 7,188 | 6 | 261 / 1,631 | 28.0 | tests, in the start |
+| the same | 877 | 0 | 258 / 771 | 27.8 | none |
+
+`BenchmarkAppend`, three alternating runs: 710 to 770 ns and 675 bytes of garbage per entry before, and 170 to 280 ns and 20 to 28 bytes now. The log still takes 2.3 cores there, half of that for the pages of the tmpfs.
+
+The file takes 48 bytes per entry, for up to three times the addresses that have changed since the watermark, plus 12 MiB.
 
 The explorer has a switch of its own, so it does not run the floors. Before they landed, 1,400 further seeds (aging, routing, on demand, recovery) and 300 dense ones with routing had no wrong answer, with every log kept, and each of their 7 missed deadlines also without the log.
 
