@@ -8,6 +8,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A rack revives a removed subnet after the loss of every disk | | [no node can tell](switch-record-log.md#what-remains) |
+| [A reflector that has missed a retirement reconnects the rack](bugs/skipped-reflector-reconnects-retired-rack.md) | `storage/skipped_reflector_reconnects_retired_rack` | |
 | A frame outlives its tenant within the error of its date | | [a design limit](dated-unicasts.md#what-remains) |
 
 ## An address can be missing or outdated
@@ -62,6 +63,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
+| [A restore revives a subnet that was removed before the upgrade](bugs/restore-after-upgrade-revives-subnet.md) | `storage/restore_after_upgrade_revives_subnet` | |
 | A network without a port in a running rack is lost with every disk and switch | | [no node has it](lost-networks.md). The simulator restores it, as an operator would |
 
 ## Third-party switches

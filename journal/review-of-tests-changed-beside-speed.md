@@ -69,3 +69,17 @@ A restarted switch serves at 24.37 to 24.42 s, or at 24.443 s if a BFD detection
 In that case it joins VNI 3 only during the [wait for an absent reflector](bugs/k08-recovery-skips-source-after-brief-heal.md), and the counter gains that join and its 8 addresses.
 Without the wait the wrong answer returns, so the test was replaced: one partition starts 100 ms earlier and ends as before, and the limit falls from 12 to 8.
 The streams in which that switch never served, and only 2 moves counted, are gone. A second reader (a model) checked the diff, and asked for the lower limit.
+
+## The late fixes of the record log, of retired racks and of vacated racks
+
+Another reviewer (a model) read each changed line of an existing test and of the lab from 9e1e607a to cca3dfc2.
+
+| change | verdict |
+|---|---|
+| d7e50793, `TestRewriteDropsOnlyWhatPrecedesTheWatermark` | it now writes more than its size limit, and fails without the rewrite or the watermark. **It lost the growth within one process, and is repaired:** a mutant that counts no appended bytes passed, as did one that skips an entry between two chunks. `TestOneProcessRewritesItsFileAndKeepsEveryAddress` fails with each |
+| 9696f58d, `TestSwitchLogsMovesAndRemovals` connects a reflector first | **was weaker, and is repaired.** A removal in the table at the start had implied its digests, and a mutant that sends none to an empty reflector passed. `TestLoggedRemovalIsOfferedToAReflectorWithoutNetworks` fails with it |
+| 4655b9c2 and d7e50793, `FuzzDecodeEntries` | stricter: it also compares the contents after a compaction |
+| 02bd2e86, `TestRolloutConnectsNoRetiredIDOfSkippedProcess` | stricter: one accepted case is now refused, and four are new |
+| cec53521, `nice` 4 for every switch | as in a7c49262. No deadline or count changes, and the deleted test was that of the deleted function |
+| 2698a428, `harness/retirement.py`; ac00ae96, `partialAnswerFixture` | the same checks |
+| `EXPECTED_FAILURES.tsv` | three rows fewer. Their scripts change only in their descriptions, or not at all |

@@ -95,6 +95,20 @@ func TestSwitchLogsMovesAndRemovals(t *testing.T) {
 	}
 }
 
+func TestLoggedRemovalIsOfferedToAReflectorWithoutNetworks(t *testing.T) {
+	f, hasDigests := newUnconnectedFixture(), false
+	f.edge.RestoreRecords(&memoryLog{}, device.LoggedRecords{Removals: []*vrf.Record{{Key: vrf.GetSubnetKey(redNetwork, testVNI), Sequence: 2}}})
+	f.reflector = f.OpenSession(reflectorPeer, wire.RoleReflector)
+	f.reflector.OnMessage = func(message wire.Message) {
+		if digests, isDigests := message.(*wire.NetworkDigests); isDigests {
+			hasDigests = slices.ContainsFunc(digests.Digests, func(digest uint64) bool { return digest != 0 })
+		}
+	}
+	if f.send(peeringtest.NewIntroduction()); !hasDigests {
+		t.Error("the switch has sent no NetworkDigests with its logged removal after the Introduction")
+	}
+}
+
 func TestSwitchLogsTheSuccessorOfADeletion(t *testing.T) {
 	deleted, recreated := remoteAddress, remoteAddress
 	deleted.Withdraw(1, false)

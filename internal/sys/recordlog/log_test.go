@@ -97,6 +97,31 @@ func TestRewriteDropsOnlyWhatPrecedesTheWatermark(t *testing.T) {
 	}
 }
 
+func TestOneProcessRewritesItsFileAndKeepsEveryAddress(t *testing.T) {
+	const addressCount = 3*chunkSize/entrySize + 1
+	path := filepath.Join(t.TempDir(), "records")
+	log, _ := Open(path, slog.New(slog.DiscardHandler))
+	// The test takes over from the writer goroutine, so that no entry exceeds maxPendingSize.
+	log.Close()
+	defer log.closeFile()
+	expected := make([]fabric.Address, addressCount+1)
+	for sequence := range 4 * minGrowth / entrySize {
+		index := min(sequence, addressCount)
+		expected[index] = makeAddress(index, sequence)
+		if log.AppendAddress(&expected[index], 0); sequence%1000 == 0 {
+			log.writePending()
+		}
+	}
+	log.writePending()
+	const maxSize = 3*minGrowth + growthFactor*(addressCount+1)*entrySize
+	if info, err := os.Stat(path); err != nil || info.Size() > maxSize {
+		t.Errorf("the file is %+v with the error %v, expected at most %d bytes", info, err, maxSize)
+	}
+	if actual := appendEntries(path, 0, nil).Addresses; !slices.Equal(actual, expected) {
+		t.Errorf("the file has %d addresses, expected the last entries of %d", len(actual), len(expected))
+	}
+}
+
 func TestFailedWriteIsRepeated(t *testing.T) {
 	directory, address := filepath.Join(t.TempDir(), "missing"), makeAddress(1, 1)
 	log := &Log{path: filepath.Join(directory, "records"), logger: slog.New(slog.DiscardHandler), rewriteSize: minGrowth}
