@@ -30,12 +30,13 @@ func createGuardFile(disk vfs.FS, directory string, unloggedUntil fabric.Timesta
 	return syncDirectory(disk, directory)
 }
 
-// readUnloggedUntil returns metadata.SavedAt before createGuardFile, except for a backup, which any release may have made. A damaged file counts as zero.
+// readUnloggedUntil returns metadata.SavedAt before createGuardFile. A backup lacks what followed it, so it counts as zero. So does a damaged file.
 func readUnloggedUntil(disk vfs.FS, directory string, metadata node.StoreMetadata) (fabric.Timestamp, error) {
-	data, err := readFile(disk, filepath.Join(directory, guardFileName))
-	if isMissing := errors.Is(err, fs.ErrNotExist); isMissing && metadata.IsBackup {
+	if metadata.IsBackup {
 		return 0, nil
-	} else if isMissing {
+	}
+	data, err := readFile(disk, filepath.Join(directory, guardFileName))
+	if errors.Is(err, fs.ErrNotExist) {
 		return metadata.SavedAt, nil
 	}
 	if payload, isValid := verifyChecksum(data); isValid && len(payload) == 8 {
