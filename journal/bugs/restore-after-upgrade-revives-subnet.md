@@ -8,6 +8,6 @@ and the backup was restored while the switches restarted. The subnet existed aga
 **Cause:** [9696f58d](record-log-deletes-subnet-after-rollback.md) exempts a backup only if the guard file is missing. That file outlasts the database, so `readUnloggedUntil` returns the time of the upgrade,
 and each switch cancels the only copy of the removal.
 
-**Fix:** none yet. A restore could delete the guard file's time, or `readUnloggedUntil` could return zero for every backup.
+**Fix:** `readUnloggedUntil` returns zero for every backup. The reflector's next start states the file's time again, by when the switches that ran have passed their removals on.
 
 **Test:** `storage/restore_after_upgrade_revives_subnet`.
