@@ -19,7 +19,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `join-answer-read-late`, `denial-precedes-route-of-moved-address`, `recovery/answer_precedes_rack_without_link` | |
 | A deleted address returns without evidence | `deleted-address-returns-without-evidence` | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
-| A restarted switch withdraws a VM whose next attach it has missed | | [found by reading](switch-record-log.md#what-remains): it cannot tell that from a deletion |
+| A restarted switch withdraws a VM whose next attach it has missed | | [found by reading](bugs/record-log-withdraws-reattached-vm.md): it cannot tell that from a deletion |
 | A restarted switch takes an older location | | [a power loss, or the loss of every other copy](switch-record-log.md#what-remains); the checker counts the latter as an exemption |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
 | A rack that has returned shows as expired | | [found by reading](switch-record-log.md#what-remains) |
