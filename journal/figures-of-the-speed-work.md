@@ -15,7 +15,8 @@ The script replaces the scenario's seed, and terminates a lab after 240 s or bel
 
 Each build ran in its own lab and was judged by its own checker, so a difference includes the changes of the lab. Since 4ff1f0ae the sender emulates the delay of a switch's streams,
 since 578da397 the checker accepts a steered final broadcast, and since 868e0d32 the lab's switches run at nice 10.
-Since a01f1675 their nice follows their number per reflector, from 4 to 10. That too is a change of the lab, and every build from ca18f48e on has it.
+Since a01f1675 their nice follows their number per reflector, from 4 to 10. That too is a change of the lab. In the tables from ca18f48e to 2698a428 it gave nice 10, and 4 in `forty-eight-sites`.
+Since cec53521 they run at nice 4 again, as in 0.4: the last two tables.
 
 ## `site-outages`: 0.4 and afee4f89
 
@@ -140,3 +141,28 @@ The first two say little about a quiet host. The burst's creations had a p99 of 
 | 2698a428 | 952403 | 5 | 53.2 | 0 | 1 | 58 / 101 / 244 | 4.34 | 1.94 | 0.54 | 64, 251 | 19.6 |
 
 The moves' p99 follows the steal time in both builds, so these runs show no gain in it. 0.3 was not compared.
+
+## `site-outages`: 0.4 and 5ed64b2a
+
+| build | seed | steal, s | start, s | violations | false detections | move p50 / p99 / max, ms | `resync_s` | `recovery_s` | `forwarding_s` | RSS, MB | cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.4 | 952501 | 12 | 58.5 | 3 late moves | 122 | 80 / 405 / 2,000 | 6.39 | 7.46 | 6.20 | 60, 222 | 19.8 |
+| 5ed64b2a | 952501 | 11 | 47.8 | 79 late moves, 404 late withdrawals | 480 | 82 / 663 / 14,763 | 7.75 | 9.56 | 4.18 | 64, 252 | 22.3 |
+| 0.4 | 952502 | 2 | 39.4 | 0 | 186 | 80 / 397 / 868 | 6.78 | 7.86 | 5.91 | 60, 223 | 19.6 |
+| 5ed64b2a | 952502 | 1 | 43.7 | 2 late failovers | 20 | 80 / 355 / 783 | 5.30 | 6.28 | 3.26 | 64, 256 | 20.3 |
+| 0.4 | 952503 | 1 | 39.2 | 9 late moves | 89 | 80 / 414 / 5,798 | 6.02 | 7.06 | 5.68 | 60, 222 | 19.3 |
+| 5ed64b2a | 952503 | 1 | 44.5 | 0 | 32 | 81 / 366 / 745 | 5.07 | 6.22 | 2.88 | 64, 255 | 20.8 |
+
+The heal's `recovery_s` was 1.23, 0.93 and 1.01 in 0.4, and 1.05, 0.86 and 0.76 in 5ed64b2a. The examples of the late withdrawals follow the silent links by 692 to 727 ms.
+The two late failovers, of 514 ms, follow the heal.
+
+## `capacity`: 8aac67df
+
+This build has nice 4 and the cheaper record log of 4655b9c2 and cca3dfc2. It repeats two seeds of the comparison above, on another guest and without 0.4, so it does not show what each change gains alone.
+
+| build | seed | steal, s | start, s | violations | false detections | move p50 / p99 / max, ms | `resync_s` | `recovery_s` | `forwarding_s` | RSS, MB | cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 8aac67df | 952202 | 32 | 74.7 | 654,832 late moves, 6 late withdrawals, 19 late failovers, 451 late broadcasts, 45,199,303 final mismatches | 4,134 | 8,062 / 44,049 / 75,685 | | 70.27 | 54.36 | 69, 294 | 30.9 |
+| 8aac67df | 952203 | 18 | 55.6 | 674,536 late moves, 6 late withdrawals, 2 late failovers, 9 late broadcasts, 41,750,480 final mismatches | 469 | 6,715 / 43,160 / 71,920 | | 67.97 | 58.18 | 69, 313 | 31.0 |
+
+Moves, false detections and final mismatches are back near the range of 0.4. Late failovers and broadcasts are still more frequent, and the runs took 85 and 86 GB.

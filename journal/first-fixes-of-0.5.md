@@ -23,7 +23,7 @@ Four of the regressions were caught only by old scripts and saved scenarios, aft
 
 ## The reference fabric
 
-Six alternating pairs of `scenarios/bilvane.yaml` on a 32-core VM. [The manual](earlier-figures.md#the-reference-fabric-at-88ae86c8) has the last three, of 88ae86c8. The first three were of 3c430c80:
+Six alternating pairs of `scenarios/bilvane.yaml` on a 32-core VM. [Another entry](earlier-figures.md#the-reference-fabric-at-88ae86c8) has the last three, of 88ae86c8. The first three were of 3c430c80:
 
 | | 0.4 | 3c430c80 |
 |---|---|---|
