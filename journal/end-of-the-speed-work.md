@@ -20,9 +20,9 @@ Most of those had the lab's switches at `nice 10` and the expensive record log, 
 
 | goal | state |
 |---|---|
-| 10,000 moves/s through the faults; only late moves in an overload | missed, as above. `scenarios/overload.yaml` has no report of the last build |
-| no violation in three runs of the wide faults | one run each has none. Earlier builds had some in most runs |
-| a restarted site forwards within 2 s | 2.09 s |
+| 10,000 moves/s through the faults; only late moves in an overload | missed, as above, and by far more on a slower machine. `scenarios/overload.yaml` has no report of the last build |
+| no violation in three runs of the wide faults | one run each has none. On slower machines `site-outages` had 483, 2 and 0 at 5ed64b2a, where 0.4 had 3, 0 and 9, and `reflector-outages` over 500 late moves at a234c902 |
+| a restarted site forwards within 2 s | 2.09 s here, and 2.9 to 4.2 s in the comparison |
 | the reference fabric is no slower than 0.3, on no more cores | not compared. Against 0.4 its moves are equal, and its start took 53 to 62 s instead of 45 to 61 |
 | a routed switch takes 75 MB | 81 MB |
 | no step of over 20 ms | [four of seven limits](longest-steps.md#results); the others reach 23 ms |
@@ -39,5 +39,5 @@ Most of those had the lab's switches at `nice 10` and the expensive record log, 
 
 - One saturated, scaled run with repeated restarts of a site had 1,388 `final_mismatches`: a restarted switch had not joined a tenant segment. Its history was not kept.
 - One of three runs of `forty-eight-sites` at ca18f48e never started, and grew by 112 GB.
-- The switch's record log caused seven regressions that testers (models) or campaigns found. It deserves another tester, at high rates and with a power loss during a rewrite.
+- The switch's record log caused several regressions that testers (models) or campaigns found. It deserves another tester, at high rates and with a power loss during a rewrite.
 - No tester has confirmed that a `RelayOffer` was sent in its runs. The explorer, 800 seeds with every replay offered, and the runs on many machines did use it.
