@@ -37,6 +37,7 @@ Most of those had the lab's switches at `nice 10` and the expensive record log, 
 
 ## Leads
 
+- `networks/restore_undoes_later_changes` [fails intermittently](bugs/restored-address-outlasts-recovery.md), perhaps more often than before.
 - One saturated, scaled run with repeated restarts of a site had 1,388 `final_mismatches`: a restarted switch had not joined a tenant segment. Its history was not kept.
 - One of three runs of `forty-eight-sites` at ca18f48e never started, and grew by 112 GB.
 - The switch's record log caused several regressions that testers (models) or campaigns found. It deserves another tester, at high rates and with a power loss during a rewrite.
