@@ -37,6 +37,7 @@ Most of those had the lab's switches at `nice 10` and the expensive record log, 
 
 ## Leads
 
+- `forwarding/claimant_takes_ip_of_ips` has [failed once](bugs/declared-ip-stays-with-former-owner.md).
 - `networks/restore_undoes_later_changes` [fails intermittently](bugs/restored-address-outlasts-recovery.md), perhaps more often than before.
 - One saturated, scaled run with repeated restarts of a site had 1,388 `final_mismatches`: a restarted switch had not joined a tenant segment. Its history was not kept.
 - One of three runs of `forty-eight-sites` at ca18f48e never started, and grew by 112 GB.
