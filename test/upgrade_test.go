@@ -22,13 +22,16 @@ const (
 	storedVNI       = 200
 )
 
-// buildPreviousRelease skips the test without the repository's history, also in CI, whose clone may be shallow.
+// buildPreviousRelease skips the test without the repository's history, in CI only with EVPN_SKIP_UPGRADE_TESTS.
 func buildPreviousRelease(t *testing.T) string {
 	const missingCommitExitCode = 3
 	path := filepath.Join(t.TempDir(), "evpn")
 	build := exec.Command("../scripts/build-release", previousRelease, path)
 	if output, err := build.CombinedOutput(); build.ProcessState.ExitCode() == missingCommitExitCode {
-		t.Skipf("%s", output)
+		if os.Getenv("EVPN_SKIP_UPGRADE_TESTS") != "" {
+			t.Skipf("%s", output)
+		}
+		skipOutsideCI(t, string(output))
 	} else if err != nil {
 		t.Fatalf("%v: %v\n%s", build.Args, err, output)
 	}

@@ -8,4 +8,4 @@
 
 **Cause:** not traced. The script then passed 88 of 88 times with that build and with a7c49262, many at once, so a regression is neither shown nor excluded. Not fixed.
 
-**Test:** `test/bugs/forwarding/claimant_takes_ip_of_ips.py`, now an intermittent expected failure. Until that ends, its other two checks cannot fail CI.
+**Test:** `test/bugs/forwarding/claimant_takes_ip_of_ips.py`, now an intermittent expected failure.

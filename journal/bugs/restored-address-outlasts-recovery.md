@@ -9,4 +9,4 @@ With 42 copies of the script at once, it failed 2 of 14 times at a7c49262, 8 of 
 
 **Cause:** not traced. Not fixed.
 
-**Test:** `test/bugs/networks/restore_undoes_later_changes.py`, now an intermittent expected failure. Until that ends, its other four checks cannot fail CI.
+**Test:** `test/bugs/networks/restore_undoes_later_changes.py`, now an intermittent expected failure.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +28,8 @@ type expectedFailure struct {
 	maxFailedStreams int
 	// maxCounts has the counters of a scenario that may be above zero, each with its limit in one run.
 	maxCounts map[report.Violation]int
+	// knownChecks matches the start of each check that a script may fail, as "DESCRIPTION: DETAIL".
+	knownChecks *regexp.Regexp
 }
 
 func requireEnabled(t *testing.T) {
@@ -71,25 +74,49 @@ func readExpectedFailures(t *testing.T) map[string]expectedFailure {
 	t.Helper()
 	failures := map[string]expectedFailure{}
 	for _, row := range readRows(t, "EXPECTED_FAILURES.tsv") {
-		path, counters := row[0], row[2]
+		path, permitted := row[0], row[2]
 		frequency, maxFailedStreams := parseLimit(t, row[1])
 		if frequency != "always" && frequency != "intermittent" {
 			t.Fatalf("%s has the frequency %q, expected always or intermittent", path, frequency)
 		}
-		failure := expectedFailure{isIntermittent: frequency == "intermittent", maxFailedStreams: maxFailedStreams, maxCounts: map[report.Violation]int{}}
+		failure := expectedFailure{isIntermittent: frequency == "intermittent", maxFailedStreams: maxFailedStreams}
 		if failure.isIntermittent && filepath.Dir(path) == openDirectory && maxFailedStreams == math.MaxInt {
 			t.Fatalf("%s has the frequency %q, expected intermittent<=STREAM_COUNT", path, row[1])
 		}
-		for counter := range strings.FieldsSeq(strings.TrimPrefix(counters, "-")) {
-			name, maxCount := parseLimit(t, counter)
-			if maxCount == math.MaxInt {
-				t.Fatalf("%s has the counter %q, expected NAME<=COUNT", path, counter)
-			}
-			failure.maxCounts[report.Violation(name)] = maxCount
+		if strings.HasPrefix(path, scriptDirectory) {
+			failure.knownChecks = parseKnownChecks(t, path, permitted, failure.isIntermittent)
+		} else {
+			failure.maxCounts = parseMaxCounts(t, path, permitted)
 		}
 		failures[path] = failure
 	}
 	return failures
+}
+
+func parseMaxCounts(t *testing.T, path, counters string) map[report.Violation]int {
+	t.Helper()
+	maxCounts := map[report.Violation]int{}
+	for counter := range strings.FieldsSeq(counters) {
+		name, maxCount := parseLimit(t, counter)
+		if maxCount == math.MaxInt {
+			t.Fatalf("%s has the counter %q, expected NAME<=COUNT", path, counter)
+		}
+		maxCounts[report.Violation(name)] = maxCount
+	}
+	return maxCounts
+}
+
+// parseKnownChecks compiles pattern. "-" matches every check, so an intermittent script with it could never fail.
+func parseKnownChecks(t *testing.T, path, pattern string, isIntermittent bool) *regexp.Regexp {
+	t.Helper()
+	if pattern == "-" && !isIntermittent {
+		pattern = ""
+	}
+	knownChecks, err := regexp.Compile("^(?:" + pattern + ")")
+	if err != nil || pattern == "-" {
+		t.Fatalf("%s has the pattern %q, expected a regular expression for the start of each check that may fail: %v", path, pattern, err)
+	}
+	return knownChecks
 }
 
 // checkOutcome fails t unless hasFailed agrees with the row of path in failures.

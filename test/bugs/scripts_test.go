@@ -20,6 +20,9 @@ const (
 // verdictPattern matches the last line of a script in which a check has failed.
 var verdictPattern = regexp.MustCompile(`(?m)^FAIL: .*\n\z`)
 
+// failurePattern matches a failed check, and the exception of a thread, which does not end its script.
+var failurePattern = regexp.MustCompile(`(?m)^(?:fail (.*)|Exception in thread .*)$`)
+
 // release is an earlier binary that the scripts of a group in INDEX.tsv need. They read its path from variable.
 type release struct{ commit, variable string }
 
@@ -37,7 +40,8 @@ func listScripts(t *testing.T) (paths []string) {
 	return paths
 }
 
-// buildRelease returns the path in earlier.variable, or else that of a new build. A clone without the history gives a skipReason.
+// buildRelease returns the path in earlier.variable, or else that of a new build. A clone without the history gives a skipReason,
+// in CI only with EVPN_SKIP_UPGRADE_TESTS.
 func buildRelease(t *testing.T, earlier release) (path, skipReason string) {
 	t.Helper()
 	const missingCommitExitCode = 3
@@ -46,7 +50,8 @@ func buildRelease(t *testing.T, earlier release) (path, skipReason string) {
 	}
 	path = filepath.Join(t.TempDir(), "evpn")
 	build := exec.Command(repositoryRoot+"/scripts/build-release", earlier.commit, path)
-	if output, err := build.CombinedOutput(); build.ProcessState.ExitCode() == missingCommitExitCode {
+	maySkip := os.Getenv("CI") == "" || os.Getenv("EVPN_SKIP_UPGRADE_TESTS") != ""
+	if output, err := build.CombinedOutput(); maySkip && build.ProcessState.ExitCode() == missingCommitExitCode {
 		return "", string(output)
 	} else if err != nil {
 		t.Fatalf("%v: %v\n%s", build.Args, err, output)
@@ -68,6 +73,39 @@ func runScript(ctx context.Context, path, binaryPath string, environment []strin
 		return err.Error(), -1
 	}
 	return string(combined), command.ProcessState.ExitCode()
+}
+
+// findUnknownFailure returns the first failed check in output that knownChecks does not match, or the first exception
+// that precedes a failed check and so may have caused it. It returns "" if there is none.
+func findUnknownFailure(output string, knownChecks *regexp.Regexp) string {
+	exception := ""
+	for _, match := range failurePattern.FindAllStringSubmatch(output, -1) {
+		switch line, check := match[0], match[1]; {
+		case check == "":
+			exception = line
+		case exception != "":
+			return exception
+		case !knownChecks.MatchString(check):
+			return line
+		}
+	}
+	return ""
+}
+
+func TestOnlyKnownChecksMayFail(t *testing.T) {
+	const known, other, exception = "fail frames: got 149", "fail frames: got 0", "Exception in thread Thread-1 (send):"
+	knownChecks := parseKnownChecks(t, "script.py", `frames: got 14\d`, true)
+	for _, test := range []struct{ output, expected string }{
+		{"ok   owner: 1\n" + known, ""},
+		{known + "\n" + other, other},
+		{"fail lost frames: got 149", "fail lost frames: got 149"},
+		{exception + "\n" + known, exception},
+		{known + "\n" + exception, ""},
+	} {
+		if actual := findUnknownFailure(test.output, knownChecks); actual != test.expected {
+			t.Errorf("findUnknownFailure(%q) = %q, expected %q", test.output, actual, test.expected)
+		}
+	}
 }
 
 func TestScripts(t *testing.T) {
@@ -98,6 +136,11 @@ func TestScripts(t *testing.T) {
 			// Python also exits with 1 after an uncaught exception, but only the harness prints a verdict.
 			if exitCode != 0 && (exitCode != 1 || !verdictPattern.MatchString(output)) {
 				t.Fatalf("%s has a setup error, exit code %d:\n%s", path, exitCode, output)
+			}
+			if failure, isListed := failures[path]; isListed {
+				if line := findUnknownFailure(output, failure.knownChecks); line != "" {
+					t.Fatalf("%s has %q, expected only failed checks that match %q:\n%s", path, line, failure.knownChecks, output)
+				}
 			}
 			checkOutcome(t, failures, path, exitCode == 1, output)
 		})

@@ -28,9 +28,6 @@ class RecoveryFabric(Fabric):
         super().__init__(*arguments)
         self.rule_names = set()
 
-    def get_error_exit_status(self):
-        return 1 if self.failures else 2
-
     def build_configs(self, racks, reflector_count=1, switch_settings=None, reflector_settings=None):
         """racks maps each rack ID to the numbers of its switches. No standard speaker is allowed."""
         super().build_configs(racks, reflector_count)

@@ -45,7 +45,7 @@ class Testbed:
             except Exception as error:
                 traceback.print_exc(file=sys.stdout)
                 print(f"ERROR: {error}")
-                sys.exit(testbed.get_error_exit_status())
+                sys.exit(2)
             finally:
                 testbed.stop_nodes(*testbed.processes)
                 testbed.cleanups.close()
@@ -57,9 +57,6 @@ class Testbed:
     def create_namespace(self):
         call_libc("unshare", CLONE_NEWNET)
         run_command("ip link set lo up")
-
-    def get_error_exit_status(self):
-        return 2
 
     def check_equal(self, description, actual, expected):
         self.check_true(description, actual == expected, f"expected {expected}, got {actual}")
