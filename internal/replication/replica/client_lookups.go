@@ -119,6 +119,14 @@ func (lookups *feedLookups) isAnswerCounted() bool {
 	return f.isUsable() && (f.readiness.IsComplete || f.readiness.IsProvisional) && f.watermark >= f.client.watermark
 }
 
+// isStreamCurrent reports whether a change of imported is followed by every later one of its key that the switch has had. One that precedes
+// the answer to a request may have waited in the log, and on demand that request has replaced the filter.
+func (lookups *feedLookups) isStreamCurrent(imported *Import) bool {
+	f := lookups.feed
+	_, isPulling := f.pulls[imported.VNI()]
+	return imported.subscribed&f.bit != 0 && (!isPulling || !f.client.config.Policy.IsOnDemand)
+}
+
 // stageUnresolved takes a record that f has sent for a partial import. It reports false if the key is resolved, and the caller merges it.
 func (lookups *feedLookups) stageUnresolved(imported *Import, record *fabric.Address, isBulk bool) (isUnresolved bool) {
 	f := lookups.feed
@@ -154,8 +162,7 @@ func (lookups *feedLookups) stageUnresolved(imported *Import, record *fabric.Add
 		}
 		l.contributors |= f.bit
 	}
-	// A change that precedes the answer to the subscription may have waited in the log.
-	if lookups.isAnswerCounted() && (isBulk || imported.subscribed&f.bit != 0) {
+	if lookups.isAnswerCounted() && (isBulk || lookups.isStreamCurrent(imported)) {
 		l.answered |= f.bit
 		if isBulk || !c.config.Policy.IsOnDemand {
 			// Otherwise only a request adds the key to the reflector's filter.
