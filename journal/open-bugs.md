@@ -8,7 +8,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A rack revives a removed subnet after the loss of every disk | | [no node can tell](switch-record-log.md#what-remains) |
-| [A reflector that has missed a retirement reconnects the rack](bugs/skipped-reflector-reconnects-retired-rack.md) | `storage/skipped_reflector_reconnects_retired_rack` | |
 | A frame outlives its tenant within the error of its date | | [a design limit](dated-unicasts.md#what-remains) |
 
 ## An address can be missing or outdated

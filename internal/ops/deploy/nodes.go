@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"bilvane.example/evpn/api"
+	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/sys/pki"
 )
@@ -96,6 +97,16 @@ func (source *Inventory) selectReflectors(entry edgeSwitch) (selected []int) {
 	}
 	remote = append(regional, remote...)
 	return append(selected, remote[:min(len(remote), max(1, minCount-len(selected)))]...)
+}
+
+// ListSwitchReflectors returns the router IDs of the reflectors of the switch switchName.
+func (source *Inventory) ListSwitchReflectors(switchName string) (ids []fabric.RouterID) {
+	if switchIndex, isKnown := source.switchIndexes[switchName]; isKnown {
+		for _, index := range source.selectReflectors(source.Switches[switchIndex]) {
+			ids = append(ids, source.Reflectors[index].Router.RouterID)
+		}
+	}
+	return ids
 }
 
 // buildNodes returns the reflectors, the switches and the rack processes, in that order.

@@ -161,3 +161,24 @@ func TestRetirementNamesUnknownArgument(t *testing.T) {
 		}
 	}
 }
+
+func TestRetirementNeedsOneReachableNodePerLink(t *testing.T) {
+	for _, testCase := range []struct {
+		reachableName string
+		retiredNames  []string
+		isRefused     bool
+	}{{"", nil, true}, {"", []string{"leaf-1"}, true}, {"", []string{"rr-1"}, false}, {"rr-1", nil, false}, {"leaf-1", nil, false}, {"racks-1", nil, false}} {
+		f := OpenInventory(newInventoryFabric(t).Inventory, nil, Timeouts{})
+		plan := &Retirement{Racks: []fabric.RackID{1}, nodes: f, survey: &Survey{silent: map[*Node]string{}}}
+		plan.links = []api.LinkID{{Rack: 1, Switch: requireResult(f.FindNode("leaf-1")).RouterID}}
+		for _, member := range f.Nodes {
+			if member.Name != testCase.reachableName {
+				plan.survey.silent[member] = "connection refused"
+			}
+		}
+		for _, name := range testCase.retiredNames {
+			plan.routers = append(plan.routers, requireResult(f.FindNode(name)))
+		}
+		expectRefusal(t, testCase, plan.requireReachableNodePerLink(), testCase.isRefused)
+	}
+}

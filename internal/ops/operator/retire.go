@@ -57,7 +57,7 @@ func (f *Fabric) PlanRetirement(ctx context.Context, names []string, racks []fab
 		return nil, err
 	}
 	live, _ := plan.survey.splitNodes(f.Nodes)
-	if err := cmp.Or(plan.requireNoSession(ctx, live), plan.requireNoWorkingLink(ctx, live)); err != nil {
+	if err := cmp.Or(plan.requireNoSession(ctx, live), plan.requireNoWorkingLink(ctx, live), plan.requireReachableNodePerLink()); err != nil {
 		return nil, err
 	}
 	if f.Inventory != nil {
@@ -241,6 +241,28 @@ func (plan *Retirement) requireNoWorkingLink(ctx context.Context, live []*Node) 
 		}
 	}
 	return err
+}
+
+// requireReachableNodePerLink refuses a rack if its process, one of its switches and a remaining reflector of that switch are all
+// unreachable. Their old files would reconnect its VMs, whose VNIs may have other tenants by then. One new file among the three prevents that.
+func (plan *Retirement) requireReachableNodePerLink() error {
+	if plan.nodes.Inventory == nil {
+		return nil
+	}
+	isReachable := func(member *Node) bool { _, isSilent := plan.survey.silent[member]; return !isSilent }
+	for _, link := range plan.links {
+		edgeSwitch := plan.nodes.FindRouter(link.Switch)
+		if !slices.Contains(plan.Racks, link.Rack) || edgeSwitch == nil || isReachable(edgeSwitch) || slices.ContainsFunc(plan.nodes.ListRackProcesses(link.Rack), isReachable) {
+			continue
+		}
+		for _, id := range plan.nodes.Inventory.ListSwitchReflectors(edgeSwitch.Name) {
+			if reflector := plan.nodes.FindRouter(id); reflector != nil && !isReachable(reflector) && !slices.Contains(plan.routers, reflector) {
+				return fmt.Errorf("%w: reflector %s, switch %s and the process of rack %d do not answer, and their files would reconnect the rack's VMs; "+
+					"start %[2]s or %[3]s first, or retire %[2]s too", ErrRefused, reflector.Name, edgeSwitch.Name, link.Rack)
+			}
+		}
+	}
+	return nil
 }
 
 // askReflectors asks one at a time, so that the later ones find most records already merged. Each is asked,
