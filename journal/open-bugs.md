@@ -48,6 +48,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
+| [A false detection drops the packets that need a lookup](bugs/false-detection-drops-packets-of-lookup.md) | `false-detection-drops-packets-of-lookup` | |
 | A slow recovery of an empty reflector or of a site, in 48 sites; the overload at the target, and after a heal at half of it; a host that begins its load late | | seen only [on over 50 machines](target-scale.md), and the simulator models no CPU time per record |
 | Absent or slow reflectors | `last-known-path-with-slow-reflectors` | |
 | Long round trips | `reconnection-at-long-round-trip`, `failover-at-long-round-trip` | |

@@ -83,7 +83,7 @@ func (c *checker) measureRoundTrip(state *network, node, source *router) time.Du
 			relayDelay = max(relayDelay, state.routers[relay.index].delay)
 		}
 	}
-	return c.oracle.getLongestRTT() + state.routers[node.index].delay + state.routers[source.index].delay + 2*relayDelay
+	return state.getChainRTT(node, source) + state.routers[node.index].delay + state.routers[source.index].delay + 2*relayDelay
 }
 
 // hasChain reports whether configured sessions through running reflectors join node to source. The kill of node

@@ -62,6 +62,15 @@ var chainCases = []violationCase{
 		s.relayThroughReflector2()
 		s.skipAfterHeal(choose[milliseconds](isBroken, 80, 79.9))
 	}},
+	{"answer follows a heal by the round trips of its own region", report.LostAddresses, exemptionCopyUnreachable, func(s *script, isBroken bool) {
+		s.oracle.RegionRTT = 150 * time.Millisecond
+		if !isBroken {
+			s.oracle.Reflectors[0].Site, s.oracle.Reflectors[0].Region = 1, 1
+		}
+		s.isolate(0, 1000, reflector1)
+		s.restartWithLoss(1000, reflector1, "empty")
+		s.setAddress(1400, list(reflector1), vmInRack2, 2)
+	}},
 	{"outage with a brief heal is shorter than the recovery timeout", report.LostAddresses, exemptionBriefChain, func(s *script, isBroken bool) {
 		s.skipAfterHeal(10)
 		s.run.Faults[0].StartedAt = choose[milliseconds](isBroken, 301, 300).toInstant()

@@ -58,7 +58,12 @@ func (search *copySearch) findRequiredCopy(at fabric.Instant, locationEpoch int,
 
 // findLastingCopy returns a router whose copy has been reachable for moveDeadline and has had time to arrive by at, or nil.
 func (search *copySearch) findLastingCopy(at fabric.Instant, isCopy copyFilter) *router {
-	return search.findReachableCopy(search.check.lasting.getNetwork(at), at, search.getMinCopyAge(at), isCopy)
+	c := search.check
+	state, delay, retransmissionTime := c.lasting.getNetwork(at), search.getTransitDelay(at), search.getRetransmissionTime(at)
+	getMinAge := func(source *router) time.Duration {
+		return max(transitGracePeriod+state.getChainRTT(c.router, source)+delay, retransmissionTime)
+	}
+	return search.findReachableCopy(state, at, getMinAge, isCopy)
 }
 
 // checkSlowCopy handles an answer at at that no recovery had to give a copy. With scaled timers, a node that
@@ -81,7 +86,7 @@ func (search *copySearch) checkCopyDeadline(violation report.Violation, span int
 	findOverdue := func(networks *view) fabric.Instant {
 		return networks.move.findFirst(interval{span.start.Add(moveDeadline), span.end}, func(state *network, now fabric.Instant) bool {
 			if source = nil; isNeeded(now) {
-				source = search.findReachableCopy(state, now, moveDeadline, isCopy)
+				source = search.findReachableCopy(state, now, func(*router) time.Duration { return moveDeadline }, isCopy)
 			}
 			return source != nil
 		})
@@ -97,12 +102,12 @@ func (search *copySearch) checkCopyDeadline(violation report.Violation, span int
 	c.countDelay(violation, span, func(networks *view, _ bool) bool { return findOverdue(networks) != fabric.Never })
 }
 
-// getMinCopyAge returns how long before at a copy must have existed. A route that was advertised after the
+// getRetransmissionTime returns how long before at a copy must have existed because of loss. A route that was advertised after the
 // checked router's restart, and may need retransmissions, has moveDeadline to arrive. Until then only the
 // copies from before it count.
-func (search *copySearch) getMinCopyAge(at fabric.Instant) time.Duration {
+func (search *copySearch) getRetransmissionTime(at fabric.Instant) (minAge time.Duration) {
 	c := search.check
-	minAge, state := search.getTransitTime(at), c.lasting.getNetwork(at)
+	state := c.lasting.getNetwork(at)
 	hasLoss := func(r *router) bool { return state.routers[r.index].loss > 0 && state.areJoined(c.router, r) }
 	for _, process := range c.router.incarnations[1:] {
 		recent := interval{max(process.start, at.Add(-moveDeadline)), at}
@@ -115,9 +120,9 @@ func (search *copySearch) getMinCopyAge(at fabric.Instant) time.Duration {
 	return minAge
 }
 
-// getTransitTime returns how long a copy may be on its way at at: through one reflector to another,
+// getTransitDelay returns the injected delay of a copy that is on its way at at: through one reflector to another,
 // and from there to the checked router.
-func (search *copySearch) getTransitTime(at fabric.Instant) time.Duration {
+func (search *copySearch) getTransitDelay(at fabric.Instant) time.Duration {
 	c := search.check
 	state := c.lasting.getNetwork(at)
 	delay := state.routers[c.router.index].delay
@@ -126,12 +131,12 @@ func (search *copySearch) getTransitTime(at fabric.Instant) time.Duration {
 			delay = max(delay, state.routers[reflector.index].delay)
 		}
 	}
-	return transitGracePeriod + c.oracle.getLongestRTT() + 2*min(delay, maxHopDelay)
+	return 2 * min(delay, maxHopDelay)
 }
 
 // findReachableCopy returns a router that state joins to the checked one, and for whose table or disk
-// isCopy held minAge before at. It returns nil if there is none.
-func (search *copySearch) findReachableCopy(state *network, at fabric.Instant, minAge time.Duration, isCopy copyFilter) *router {
+// isCopy held getMinAge before at. It returns nil if there is none.
+func (search *copySearch) findReachableCopy(state *network, at fabric.Instant, getMinAge func(source *router) time.Duration, isCopy copyFilter) *router {
 	c := search.check
 	for _, source := range c.routers {
 		if source != c.router && !state.areJoined(c.router, source) {
@@ -142,7 +147,7 @@ func (search *copySearch) findReachableCopy(state *network, at fabric.Instant, m
 			search.hasStoredCopy(source, index, at, isCopy) {
 			return source
 		}
-		if source != c.router && search.hasTableCopy(source, interval{at.Add(-minAge), at}, isCopy) {
+		if source != c.router && search.hasTableCopy(source, interval{at.Add(-getMinAge(source)), at}, isCopy) {
 			return source
 		}
 	}

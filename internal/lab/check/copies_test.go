@@ -23,7 +23,30 @@ func (s *script) advertiseAroundRestart(advertisedAt milliseconds, loss float64)
 	s.setAddress(1900, list(switch1), managedVM, 2)
 }
 
+// separateRegions sets a round trip of 150 ms between regions, and with isSwitch1Remote moves switch 1 into another.
+func (s *script) separateRegions(isSwitch1Remote bool) {
+	if s.oracle.RegionRTT = 150 * time.Millisecond; isSwitch1Remote {
+		s.oracle.Switches[0].Site, s.oracle.Switches[0].Region = 1, 1
+	}
+}
+
 var copyCases = []violationCase{
+	{"copy has the transit time of its own region", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
+		s.separateRegions(!isBroken)
+		s.advertiseAroundRestart(1700, 0)
+	}},
+	{"restarted reflector connects in the time of its own region", report.StaleOverrides, exemptionOlderLocation, func(s *script, isBroken bool) {
+		s.separateRegions(!isBroken)
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, holders, managedVM, 2)
+		s.isolate(200, 3200, reflector2)
+		s.restart(300, switch1, nil)
+		s.steps[len(s.steps)-1].at = 3000
+		s.addFault(500, 510, history.Fault{Action: history.ActionPause, Nodes: importers[1:]})
+		s.restart(2500, reflector1, nil)
+		s.steps[len(s.steps)-1].at = 3200
+		s.setAddress(3100, list(switch1, reflector1), managedVM, 2)
+	}},
 	{"excused location is also a later stay that times out early", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
 		s.oracle.AddressTimeout = 2 * time.Second
 		s.moveVM(1000, unmanagedVM, 2)

@@ -17,6 +17,9 @@ import (
 // A fill ends within fillDeadline, or within that time for each fillUnit addresses of the switch's concurrent fills.
 const fillDeadline, fillUnit = 10 * time.Second, 1_000_000
 
+// lookupHoldTime is how long a packet must wait for the lookup of its destination at a switch with a reflector.
+const lookupHoldTime = 500 * time.Millisecond
+
 // rackResidents lists, by rack, the VMs of one tenant segment that are there at some time.
 type rackResidents struct {
 	once   sync.Once
@@ -39,9 +42,14 @@ func (m *model) listResidents(r *router, s *segment) (indexes []int32) {
 	return indexes
 }
 
-// isOnDemand reports whether a switch may hold only the resolved keys of s. The threshold counts bindings too, which routed packets cause.
+// isOnDemand reports whether a switch may hold only the resolved keys of s. The threshold counts bindings too,
+// and routed packets cause at most one for the IP of each VM, and one for each reused IP.
 func (m *model) isOnDemand(s *segment) bool {
-	return m.oracle.OnDemandThreshold != 0 && (len(s.vms) > m.oracle.OnDemandThreshold || len(m.oracle.Networks[s.vni]) > 0)
+	maxRecordCount := len(s.vms)
+	if len(m.oracle.Networks[s.vni]) > 0 {
+		maxRecordCount += len(s.vms) + len(m.oracle.Tenures)
+	}
+	return m.oracle.OnDemandThreshold != 0 && maxRecordCount > m.oracle.OnDemandThreshold
 }
 
 // startPartialPeriod ends an open period that is past its join. Unless s is imported on demand, that counts as leaving it.
@@ -153,21 +161,30 @@ func (c *routerCheck) checkUnresolvedDrop(record *history.Record) {
 	}
 	c.vmIndex, c.vm = index, &c.vms[index]
 	c.entries = c.table.appendEntries(c.entries[:0], index, c.vm)
-	// The packet has waited for half of the deadline of a move.
-	position, dueAt := findEntry(c.entries, record.Time), record.Time.Add(moveDeadline/2)
+	position, dueAt := findEntry(c.entries, record.Time), record.Time.Add(moveDeadline-lookupHoldTime)
 	held := c.entries[position]
 	if !held.isUnresolved() || held.period.partialAt > record.Time || c.vm.getRackAt(record.Time) == fabric.NoRack {
 		return
 	}
+	isEarly := c.isDroppedEarly(record)
 	isOverdue := func(networks *view, _ bool) bool {
-		return c.table.getEntryEnd(c.entries, position) > dueAt && c.router.isServed(networks.move.getNetwork(dueAt))
+		return isEarly && c.router.isServed(networks.failover.getNetwork(record.Time)) ||
+			c.table.getEntryEnd(c.entries, position) > dueAt && c.router.isServed(networks.move.getNetwork(dueAt))
 	}
 	if isOverdue(c.due, true) {
-		c.addViolation(report.LateMoves, c.newAddressFinding(record.Time), "dropped %s without an answer to its lookup", formatPacket(record.Packet, record.Key, record.SourceRack))
+		c.addViolation(report.LateMoves, c.newAddressFinding(record.Time), "dropped %s without %s its lookup",
+			formatPacket(record.Packet, record.Key, record.SourceRack), map[bool]string{true: "awaiting", false: "an answer to"}[isEarly])
 		return
 	}
 	c.exempted[exemptLookupUnanswered]++
 	c.countDelay(report.LateMoves, interval{record.Time, record.Time + 1}, isOverdue)
+}
+
+// isDroppedEarly reports whether the packet of record was sent less than lookupHoldTime before its drop.
+func (c *checker) isDroppedEarly(record *history.Record) bool {
+	index := c.findPacket(record.Packet)
+	// predateDrops may have moved the drop by 1 ns.
+	return index >= 0 && record.Time+1 < c.packets[index].sentAt.Add(lookupHoldTime)
 }
 
 // listAnswerableSpans returns the parts of a gap, with the rack's choices in it, in which the ingress could know the destination.

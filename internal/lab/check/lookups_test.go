@@ -22,6 +22,14 @@ func (s *script) answerAbsent(at milliseconds, vm int) {
 	s.addStep(at, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveAddress(now, s.oracle.VMs[vm].Key, fabric.NoRack) })
 }
 
+// dropDuringLookup makes switch 5 drop a packet of 2 s at droppedAt, and resolve its destination at 2.501 s.
+func (s *script) dropDuringLookup(droppedAt milliseconds) {
+	s.startPartialTable(node.SegmentOnDemand)
+	frame := s.send(2000, s.oracle.VMs[vmInRack2].Key.MAC)
+	s.addStep(droppedAt, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, node.DropUnknownAddress) })
+	s.setAddress(2501, list(switch5), vmInRack2, 2)
+}
+
 func TestPartialTables(t *testing.T) {
 	for _, test := range []struct {
 		name      string
@@ -86,6 +94,17 @@ func TestPartialTables(t *testing.T) {
 			frame := s.send(2000, s.oracle.VMs[vmInRack2].Key.MAC)
 			s.addStep(2500, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, node.DropUnknownAddress) })
 			s.setAddress(choose[milliseconds](isBroken, 3100, 2900), list(switch5), vmInRack2, 2)
+		}},
+		{"a packet waits for its lookup", report.LateMoves, func(s *script, isBroken bool) {
+			s.dropDuringLookup(choose[milliseconds](isBroken, 2499, 2500))
+		}},
+		{"a packet need not wait without a reflector", report.LateMoves, func(s *script, isBroken bool) {
+			s.isolate(1000, choose[milliseconds](isBroken, 1500, 1600), switch5)
+			s.dropDuringLookup(2001)
+		}},
+		{"only a subnet above the threshold may stay partial", report.FinalMismatches, func(s *script, isBroken bool) {
+			s.startPartialTable(node.SegmentOnDemand)
+			s.oracle.OnDemandThreshold, s.oracle.Networks = choose(isBroken, 8, 7), map[fabric.VNI][]fabric.VNI{testVNI: {testVNI}}
 		}},
 		{"a flow on demand needs a reflector", report.LateFailovers, func(s *script, isBroken bool) {
 			s.oracle.OnDemandThreshold = 1

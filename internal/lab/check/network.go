@@ -52,6 +52,8 @@ const (
 	flagCatchingUp
 	// flagPaused accompanies flagStopped during a pause.
 	flagPaused
+	// flagConnectingRegions means restarted so recently that no session with another region can be open.
+	flagConnectingRegions
 )
 
 type impairment struct {
@@ -157,7 +159,7 @@ func (n *network) applyCondition(current condition, linkCount int) {
 // number of each by router index.
 func (n *network) findComponents(members []*router) []int32 {
 	components := make([]int32, len(n.routers))
-	unvisited := slices.DeleteFunc(slices.Clone(members), func(r *router) bool { return n.routers[r.index].flags != 0 })
+	unvisited := slices.DeleteFunc(slices.Clone(members), func(r *router) bool { return n.hasFlags(r, ^flagConnectingRegions) })
 	for count := int32(1); len(unvisited) > 0; count++ {
 		pending := []*router{unvisited[0]}
 		for unvisited = unvisited[1:]; len(pending) > 0; pending = pending[1:] {
@@ -199,7 +201,8 @@ func (n *network) isHopWorking(a, b *router) bool {
 	hop := impairment{max(first.delay, second.delay), max(first.loss, second.loss)}
 	// Distance alone is no fault and breaks no path.
 	hop.delay += min(n.oracle.getDelay(&a.Node, &b.Node), maxHopDelay)
-	return n.isWithinLimits(hop) && !n.isPartitioned(a, b)
+	isConnecting := (first.flags|second.flags)&flagConnectingRegions != 0 && a.Region != b.Region
+	return n.isWithinLimits(hop) && !isConnecting && !n.isPartitioned(a, b)
 }
 
 func (n *network) isWithinLimits(hop impairment) bool {
@@ -238,6 +241,20 @@ func (n *network) areJoined(a, b *router) bool {
 		}
 	}
 	return false
+}
+
+// getChainRTT returns the longest round trip, without faults, of one hop of the fastest chain between a and b.
+// That is Oracle.SiteRTT if a chain of at most two reflectors within one region joins them.
+func (n *network) getChainRTT(a, b *router) time.Duration {
+	for _, near := range a.reflectors {
+		for _, far := range b.reflectors {
+			isRegional := a.Region == near.Region && near.Region == far.Region && far.Region == b.Region
+			if isRegional && !n.hasFlags(near, flagUnsynchronized) && !n.hasFlags(far, flagUnsynchronized) && n.canExchange(a, near) && n.canExchange(near, far) && n.canExchange(far, b) {
+				return n.oracle.SiteRTT
+			}
+		}
+	}
+	return n.oracle.getLongestRTT()
 }
 
 // removeLoss returns n, or if l loses over maxHopLoss of its frames but not all, a copy in which

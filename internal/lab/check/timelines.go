@@ -131,12 +131,16 @@ func listDetachments(networks timeline, links []*link) (detachments []interval) 
 // connectionGracePeriod is how long, besides its round trips, a session with a new process may take to open.
 const connectionGracePeriod = 200 * time.Millisecond
 
-// listConnectionConditions returns the start of each restart of a reflector, in which nobody can have reached it.
+// listConnectionConditions returns the start of each restart of a reflector, in which nobody, or no other region, can have reached it.
 func (c *checker) listConnectionConditions() (conditions []condition) {
 	for _, current := range c.reflectors {
 		for _, process := range current.incarnations[1:] {
-			connectedAt := min(process.start.Add(connectionGracePeriod+3*c.oracle.getLongestRTT()), process.getServingStart(), process.end)
-			conditions = append(conditions, condition{interval: interval{process.start, connectedAt}, router: current, phase: flagUnsynchronized})
+			addPhase := func(phase routerFlags, roundTrip time.Duration) {
+				connectedAt := min(process.start.Add(connectionGracePeriod+3*roundTrip), process.getServingStart(), process.end)
+				conditions = append(conditions, condition{interval: interval{process.start, connectedAt}, router: current, phase: phase})
+			}
+			addPhase(flagUnsynchronized, c.oracle.SiteRTT)
+			addPhase(flagConnectingRegions, c.oracle.getLongestRTT())
 		}
 	}
 	return conditions

@@ -1,0 +1,30 @@
+# Narrower exemptions in 0.5
+
+A review of 0.4 by a model found exemptions that are wider than the promises. This entry has each repair, and what it exposed. **No bug of the product is fixed here:** a case that now fails is reclassified.
+Each new case of `internal/lab/check` was seen to fail with the former rule.
+
+## The lab's checker
+
+| exemption | was | is |
+|---|---|---|
+| `packet_dropped_during_lookup` | any drop, if the answer came within 500 ms after it. A switch that held no frame passed | the packet must have waited 500 ms, unless the switch has not had a reflector for 500 ms |
+| a partial table under `on_demand` | permitted for every routed subnet | only if its VMs, a binding for each, and the reused IPs exceed the threshold. The checker does not see bindings, so this is an upper bound |
+| the three grace periods of item 1 | the fabric's longest round trip for every pair | `site_rtt` if a chain within one region joins the pair. Each site's own delay would be narrower still, but a copy can pass a reflector of another site |
+| `final_broadcast_steered` | a switch's word that it had steered | [the age of its unanswered request](bugs/lab-reports-steered-final-broadcast.md) |
+| the simulator's restore of networks | whenever no copy was left | only if a fault has destroyed the last copy. A bug that erases them is no longer repaired by the simulator |
+
+| campaign from seed 61000000 | seeds | failing | of them only under the new rules |
+|---|---|---|---|
+| `--focus on_demand --routing` | 800 | 16 | 2 |
+| `--focus on_demand` | 500 | 2 | 0 |
+| `--focus on_demand --routing --ip-reuse` | 300 | 5 | 0 |
+| `--focus fills --routing`; `--focus recovery --routing` | 300 each | 0 | 0 |
+| `--focus regions` | 400 | 0 | 0 |
+
+Both new failures are [one bug](bugs/false-detection-drops-packets-of-lookup.md). No saved scenario changes its verdict.
+Seed 61000591 of the first row has 35 `isolated_drops` under both rules.
+
+## What the lab still invents or hides
+
+- [A checkpoint in parts](bugs/checkpoint-in-parts-is-not-atomic.md) is atomic now, except the initial one, which is taken of a settled fabric without load.
+- A start on several hosts still goes on 10 s after every node is usable. That skips no check, so it can only add violations, but the time of the cold start can be too short. Only a progress line says so.
