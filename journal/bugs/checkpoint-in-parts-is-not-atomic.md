@@ -7,4 +7,5 @@ The checker compares all parts with the log at the time of the last. A switch th
 
 A part now has 2,097,152 addresses, so each node of the reference fabric writes one, as before. The checker is unchanged.
 
-**Open:** a switch with a larger table can still raise this false alarm, and a larger part stalls a node for longer. The repair is to compare each digest with the log at its own time.
+A switch with a larger table could still raise this false alarm. So the recorder now notes each tenant segment that changes after its part, and the last part repeats its digest.
+That leaves the checker's one instant true, which is simpler than a comparison of each digest at its own time. **Test:** `TestTableChangesBetweenThePartsOfACheckpoint`.

@@ -12,4 +12,14 @@ this copy around the elected forwarder, and the same ingress has sent another fi
 
 The first version needed no log. A reviewer (a model) showed that it [passed a mutant](../review-of-lab-changes-for-speed.md#final-broadcasts) that sends every other broadcast to a healthy sibling.
 
-**Tests:** four cases of `violationCases` in `internal/lab/check`. On 20 real switches, the mutant `election-prefers-the-lowest-weight` has 399 mismatches.
+The second version trusted any such log, so steering that fires on healthy paths still passed. The log now has the age of the unanswered request, which must reach the scenario's round trip + 25 ms. Steering for loss is no excuse.
+
+| 20 real switches | any log | with the age |
+|---|---|---|
+| a mutant takes the winner's path for lossy in every other 50 ms | passes, 331 excused | 227 mismatches |
+| no fault | | passes, 0 excused |
+| one switch stops for 60 ms at a time, four runs | | 28, 19, 0 and 38 excused. The first run, at a load average of about 200, also lost that switch's next hops, which is another rule |
+
+It is still weaker than the simulator's rule: the age is the switch's own measurement, so a switch that ignores answers would pass on real processes.
+
+**Tests:** five cases of `violationCases` in `internal/lab/check`. On 20 real switches, the mutant `election-prefers-the-lowest-weight` has 399 mismatches.

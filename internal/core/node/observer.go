@@ -1,6 +1,10 @@
 package node
 
-import "bilvane.example/evpn/api/fabric"
+import (
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+)
 
 // Observer receives a node's forwarding-table changes and packet decisions, synchronously and
 // before their effects leave the node. A lab records them; they never influence the protocol.
@@ -39,7 +43,8 @@ type Observer interface {
 	// nextHop is the switch itself for a delivery into the rack.
 	ObserveUnicast(now fabric.Instant, frame []byte, rack fabric.RackID, nextHop fabric.RouterID)
 	// ObserveSteering reports that a broadcast frame avoids the switch that was selected for rack, whose path is silent or lossy.
-	ObserveSteering(now fabric.Instant, frame []byte, rack fabric.RackID, avoided fabric.RouterID)
+	// requestAge is that of the oldest unanswered request on this path, or zero.
+	ObserveSteering(now fabric.Instant, frame []byte, rack fabric.RackID, avoided fabric.RouterID, requestAge time.Duration)
 	// ObserveDrop reports that a switch dropped a unicast frame.
 	ObserveDrop(now fabric.Instant, frame []byte, reason DropReason)
 }
@@ -160,9 +165,10 @@ func (NopObserver) ObserveConfirmation(fabric.Instant, fabric.Key, fabric.RackID
 func (NopObserver) ObserveAdvertisement(fabric.Instant, *fabric.Address)                {}
 func (NopObserver) ObserveAcceptance(fabric.Instant, *fabric.Address, fabric.RouterID, RecordSource) {
 }
-func (NopObserver) ObserveLoad(fabric.Instant, fabric.VNI, AddressSet)                     {}
-func (NopObserver) ObserveAcknowledgement(fabric.Instant, fabric.Key, fabric.RackID)       {}
-func (NopObserver) ObserveFrame(fabric.Instant, []byte)                                    {}
-func (NopObserver) ObserveUnicast(fabric.Instant, []byte, fabric.RackID, fabric.RouterID)  {}
-func (NopObserver) ObserveSteering(fabric.Instant, []byte, fabric.RackID, fabric.RouterID) {}
-func (NopObserver) ObserveDrop(fabric.Instant, []byte, DropReason)                         {}
+func (NopObserver) ObserveLoad(fabric.Instant, fabric.VNI, AddressSet)                    {}
+func (NopObserver) ObserveAcknowledgement(fabric.Instant, fabric.Key, fabric.RackID)      {}
+func (NopObserver) ObserveFrame(fabric.Instant, []byte)                                   {}
+func (NopObserver) ObserveUnicast(fabric.Instant, []byte, fabric.RackID, fabric.RouterID) {}
+func (NopObserver) ObserveSteering(fabric.Instant, []byte, fabric.RackID, fabric.RouterID, time.Duration) {
+}
+func (NopObserver) ObserveDrop(fabric.Instant, []byte, DropReason) {}

@@ -1,6 +1,7 @@
 package paths
 
 import (
+	"cmp"
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
@@ -25,6 +26,15 @@ func (s *Selector) getHealth(now fabric.Instant, rack *Rack, via *Remote) steeri
 		return min(health, steering.Lossy)
 	}
 	return health
+}
+
+// getRequestAge returns the age of the oldest unanswered request on the hop of getHealth, or zero.
+func (s *Selector) getRequestAge(now fabric.Instant, rack *Rack, via *Remote) time.Duration {
+	sentAt := via.tunnel.GetUnansweredTime()
+	if via == s.topology.self {
+		sentAt = rack.Link.GetUnansweredTime()
+	}
+	return now.Sub(cmp.Or(sentAt, now))
 }
 
 // probeTunnel tests the tunnel to r with a request of the size that its monitor needs, unless one was sent within interval.
@@ -61,7 +71,7 @@ func (s *Selector) SteerFrame(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	}
 	if best != selected {
 		if s.Counters.Steered++; packet.GetDestination(p.Frame).IsMulticast() {
-			s.Observer.ObserveSteering(now, p.Frame, rack.ID, selected.ID)
+			s.Observer.ObserveSteering(now, p.Frame, rack.ID, selected.ID, s.getRequestAge(now, rack, selected))
 		}
 	}
 	if t := &selected.tunnel; selected != s.topology.self && t.IsRequestDue(now) && (best != selected || t.GetProbeSize(now, s.DefaultRoundTrip) > len(p.Frame)) {

@@ -2,8 +2,10 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/lab/history"
@@ -156,6 +158,9 @@ func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []broad
 
 const noForwarder = "no switch"
 
+// steeringMargin is how long beyond its round trip a request must be unanswered before a broadcast may avoid its path.
+const steeringMargin = 25 * time.Millisecond
+
 // finalBroadcast is a broadcast from after history.Run.SettledAt, and the name of the switch that has delivered it to one rack.
 type finalBroadcast struct {
 	*packet
@@ -178,14 +183,16 @@ func (w *worker) verifyForwarders(target *rack, finals []finalBroadcast) {
 }
 
 // isSteeredAround reports whether sent has taken a sibling because the switch of winner was late, as a real process is that waits for a core.
-// A switch must have logged that for this copy, and another of finals from the same ingress must have come from winner.
+// A switch must have logged that for this copy, with a request older than steeringMargin and the scenario's round trip. Another of finals from the same ingress must have come from winner.
 func (w *worker) isSteeredAround(winner *link, sent finalBroadcast, finals []finalBroadcast) bool {
 	isFromWinner := func(other finalBroadcast) bool {
 		return other.ingress == sent.ingress && other.forwarder == winner.owner.Name
 	}
-	isEvidence := func(record history.Record) bool {
-		return record.Packet == sent.id && record.Rack == winner.rack && record.Node == winner.owner.ID
+	hasEvidence := func(r *router) bool {
+		minAge := min((2*w.oracle.getDelay(&r.Node, &winner.owner.Node) + steeringMargin).Milliseconds(), math.MaxUint8)
+		return slices.ContainsFunc(r.findLastStart(sent.sentAt).steerings, func(record history.Record) bool {
+			return record.Packet == sent.id && record.Rack == winner.rack && record.Node == winner.owner.ID && int64(record.Flag) >= minAge
+		})
 	}
-	return !w.run.IsSimulated && sent.forwarder != noForwarder && slices.ContainsFunc(finals, isFromWinner) &&
-		slices.ContainsFunc(w.processes, func(process *incarnation) bool { return slices.ContainsFunc(process.steerings, isEvidence) })
+	return !w.run.IsSimulated && sent.forwarder != noForwarder && slices.ContainsFunc(finals, isFromWinner) && slices.ContainsFunc(w.switches, hasEvidence)
 }

@@ -99,31 +99,37 @@ var packetCases = []violationCase{
 		s.receive(settledAt+11, s.send(settledAt+10, fabric.BroadcastMAC), choose(isSwitch3Elected != isBroken, rack2Link3, rack2Link4), testVNI)
 	}},
 	{"every final broadcast of an ingress comes from a sibling", report.FinalMismatches, exemptFinalBroadcastSteered, func(s *script, isBroken bool) {
-		s.sendFinalBroadcasts(true, false, !isBroken)
+		s.sendFinalBroadcasts(steeringMargin, false, !isBroken)
 	}},
 	{"final broadcast comes from a sibling without steering", report.FinalMismatches, exemptFinalBroadcastSteered, func(s *script, isBroken bool) {
-		s.sendFinalBroadcasts(!isBroken, true, false)
+		s.sendFinalBroadcasts(choose(isBroken, noSteering, steeringMargin), true, false)
+	}},
+	{"final broadcast is steered around a path that is not late", report.FinalMismatches, exemptFinalBroadcastSteered, func(s *script, isBroken bool) {
+		s.oracle.SiteRTT, s.oracle.Switches[0].Site = 20*time.Millisecond, 1
+		s.sendFinalBroadcasts(choose[milliseconds](isBroken, 44.9, 45).toDuration(), true, false)
 	}},
 	{"final broadcast is steered in the simulator", report.FinalMismatches, exemptFinalBroadcastSteered, func(s *script, isBroken bool) {
 		s.run.IsSimulated = isBroken
-		s.sendFinalBroadcasts(true, true, false)
+		s.sendFinalBroadcasts(steeringMargin, true, false)
 	}},
 	{"one of two final broadcasts is lost", report.FinalMismatches, "", func(s *script, isBroken bool) {
-		if s.sendFinalBroadcasts(true, true); isBroken {
+		if s.sendFinalBroadcasts(steeringMargin, true); isBroken {
 			s.send(settledAt+5, fabric.BroadcastMAC)
 		}
 	}},
 }
 
-// sendFinalBroadcasts delivers one broadcast to rack 2 per element of areFromWinner. With logsSteering, the ingress logs each other as steered.
-func (s *script) sendFinalBroadcasts(logsSteering bool, areFromWinner ...bool) {
+const noSteering time.Duration = -1
+
+// sendFinalBroadcasts delivers one broadcast to rack 2 per element of areFromWinner. Unless requestAge is noSteering, the ingress logs each other as steered.
+func (s *script) sendFinalBroadcasts(requestAge time.Duration, areFromWinner ...bool) {
 	isSwitch3Elected := fabric.ComputeElectionDigest(testVNI, fabric.RackID(2).ESI()).Prefers(switch3, switch4)
 	for index, isFromWinner := range areFromWinner {
 		sentAt := settledAt + 10 + 10*milliseconds(index)
 		frame := s.send(sentAt, fabric.BroadcastMAC)
-		if logsSteering && !isFromWinner {
+		if requestAge != noSteering && !isFromWinner {
 			s.addStep(sentAt, list(switch1), func(n *fakeNode, now fabric.Instant) {
-				n.ObserveSteering(now, frame, 2, choose(isSwitch3Elected, switch3, switch4))
+				n.ObserveSteering(now, frame, 2, choose(isSwitch3Elected, switch3, switch4), requestAge)
 			})
 		}
 		s.receive(sentAt+1, frame, choose(isSwitch3Elected == isFromWinner, rack2Link3, rack2Link4), testVNI)

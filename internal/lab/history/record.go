@@ -74,7 +74,8 @@ const (
 	KindIPQuery
 	// KindIPOwner sets Packet (that of its query), Key (the owner that a frame names), Rack, Node (the link's switch) and Flag (FlagRouted, FlagAnnouncement).
 	KindIPOwner
-	// KindSteering sets Packet, Key, SourceRack, Rack and Node (the switch that a broadcast has avoided).
+	// KindSteering sets Packet, Key, SourceRack, Rack, Node (the switch that a broadcast has avoided),
+	// and Flag to the milliseconds, up to 255, for which a request on that path was unanswered.
 	KindSteering
 	kindCount
 )

@@ -81,8 +81,6 @@ func (m *member) WrapMachine(machine node.Machine, inputs daemon.LocalInputs) no
 }
 
 // checkpointPartSize bounds one call on the loop. A longer one would fail BFD sessions, which later checkpoints would show.
-// The checker takes a checkpoint as one instant, which is false if a switch leaves a tenant segment between two parts. So a part holds
-// the whole table of the reference fabric (journal/bugs/checkpoint-in-parts-is-not-atomic.md).
 const checkpointPartSize = 1 << 21
 
 func (m *member) ServeTables(tables node.TableReader) {

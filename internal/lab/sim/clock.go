@@ -70,8 +70,8 @@ func (o retimingObserver) ObserveServing(_ fabric.Instant, isServing bool) {
 	o.next.ObserveServing(*o.now, isServing)
 }
 
-func (o retimingObserver) ObserveSteering(_ fabric.Instant, frame []byte, rack fabric.RackID, avoided fabric.RouterID) {
-	o.next.ObserveSteering(*o.now, frame, rack, avoided)
+func (o retimingObserver) ObserveSteering(_ fabric.Instant, frame []byte, rack fabric.RackID, avoided fabric.RouterID, requestAge time.Duration) {
+	o.next.ObserveSteering(*o.now, frame, rack, avoided, requestAge)
 }
 
 func (o retimingObserver) ObserveExpiry(_ fabric.Instant, rack fabric.RackID, isExpired bool) {

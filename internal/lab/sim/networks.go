@@ -44,18 +44,23 @@ func (s *simulation) createNetworks() error {
 	}
 }
 
-// restoreLostNetworks precedes the start of the reflector id. Racks announce their addresses again, but only an operator has a
-// further copy of the networks. Once no process and no disk has one, the operator restores them from a backup.
-func (s *simulation) restoreLostNetworks(id topology.NodeID) {
-	state := &s.members[id]
-	if len(state.oldDisk.networks) == 0 {
-		return
-	}
+// hasNetworks reports whether some process or disk has a network.
+func (s *simulation) hasNetworks() bool {
 	for index := range s.members {
 		router, isRouter := s.members[index].table.(interface{ GetNetworks() *vrf.Table })
 		if len(s.members[index].disk.networks) > 0 || isRouter && s.hosts[index].process != nil && !router.GetNetworks().IsEmpty() {
-			return
+			return true
 		}
 	}
-	state.disk.applyBatch(&node.StoreBatch{Networks: slices.Collect(maps.Values(state.oldDisk.networks)), Metadata: state.disk.metadata})
+	return false
+}
+
+// restoreLostNetworks precedes the start of the reflector id. Racks announce their addresses again, but only an operator has a
+// further copy of the networks. Once a fault has destroyed the last one, the operator restores them from a backup.
+func (s *simulation) restoreLostNetworks(id topology.NodeID) {
+	if state := &s.members[id]; s.hasLostNetworks && len(state.oldDisk.networks) > 0 {
+		if s.hasLostNetworks = false; !s.hasNetworks() {
+			state.disk.applyBatch(&node.StoreBatch{Networks: slices.Collect(maps.Values(state.oldDisk.networks)), Metadata: state.disk.metadata})
+		}
+	}
 }

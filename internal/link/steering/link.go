@@ -47,6 +47,9 @@ func (link *LinkMonitor) Acknowledge(now fabric.Instant, stamp packet.Stamp) {
 // GetHealth returns the verdict at now.
 func (link *LinkMonitor) GetHealth(now fabric.Instant) Health { return link.monitor.GetHealth(now, 0) }
 
+// GetUnansweredTime is Monitor.GetUnansweredTime.
+func (link *LinkMonitor) GetUnansweredTime() fabric.Instant { return link.monitor.GetUnansweredTime() }
+
 // IsLossy is Monitor.IsLossy.
 func (link *LinkMonitor) IsLossy(now fabric.Instant) bool { return link.monitor.IsLossy(now) }
 
