@@ -14,7 +14,7 @@ const MaxIPs = fabric.MaxDeclaredIPs
 // MaxPrefixes bounds Policy.Prefixes.
 const MaxPrefixes = 1024
 
-// Policy is what an operator declares about a port. Without IPs it permits every frame. Copies share its lists, so their
+// Policy is what an operator declares about a port. Without IPs it permits every source address. Copies share its lists, so their
 // elements are never changed.
 type Policy struct {
 	// IPs holds the only addresses that the guest may use and claim, besides the link-local one of each of its MACs.

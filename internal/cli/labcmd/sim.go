@@ -27,7 +27,7 @@ const (
 	maxDetailedFailures = 3
 	ipReuseUsage        = "add VMs that pass IPs to each other to each random scenario"
 	routingUsage        = "add networks and routed traffic to each random scenario"
-	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, dense, fills, large, on_demand, recovery, extreme, loss, paths, split, or (simulator only) saturation or timers"
+	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, dense, fills, large, on_demand, recovery, regions, extreme, loss, paths, split, or (simulator only) saturation or timers"
 )
 
 type simFlags struct {

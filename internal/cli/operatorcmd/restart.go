@@ -39,7 +39,8 @@ rack processes. Each batch must be as healthy as before when the next starts. A 
 answer, or cannot be drained safely, is skipped. The first failure stops the command.
 
 A node executes the binary that is now at its path, so an upgrade only has to install it first.
-An upgrade to another session version is refused, also with --force: docs/operations.md has its steps.
+An upgrade of a switch or reflector to another session version is refused, also with --force:
+docs/operations.md has its steps.
 --exec restarts a node in another way. It runs in sh with the variables EVPN_NODE (its name),
 EVPN_ROLE, EVPN_ROUTER_ID and, with --inventory, EVPN_HOST.
 
