@@ -28,7 +28,7 @@ Equal sums can hide a regression, so each seed that failed only in the new build
 | seed | failing streams before, after | verdict |
 |---|---|---|
 | 970000193, from another campaign | 0 and 30 of 30 | **a wrong answer, [fixed](bugs/floor-replaces-tombstone.md)** |
-| 960100627 | 0 and 13 of 15, around 32073e03 | **late moves, not fixed** ([below](#a-recovery-waits-for-a-suspended-reflector)) |
+| 960100627 | 0 and 13 of 15, around 32073e03 | **late moves, [fixed since](bugs/recovery-waits-for-suspended-reflector.md)** ([below](#a-recovery-waits-for-a-suspended-reflector)) |
 | 960101148 | 21 and 19 of 100 | an older wrong answer |
 | 960040155, `saturation` | 97 and 93 of 150 | no change |
 | 960100068, 960100094, 960101040, 960101144, 960101120, 960101241 | differ by at most 2 of 10 | no change shown |

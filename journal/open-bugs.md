@@ -40,7 +40,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 |---|---|---|
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
 | Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `empty-import-compared-with-recovering-reflector` | |
-| A recovery waits for a reflector that is cut off briefly | `recovery-waits-for-suspended-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
 | [A stalled record log blocks a switch's exit](bugs/stalled-record-log-blocks-switch-restart.md) | `storage/stalled_record_log_blocks_switch_exit` | |
 

@@ -6,7 +6,7 @@
 |---|---|
 | `heal-of-20-ms-with-an-empty-disk` | a reflector [asked no suspended one](../flapping-reflectors.md) for its table |
 | `empty-import-compared-with-recovering-reflector` | joins wait for an absent reflector, after the others have [lost their tables](../bugs/k08-recovery-skips-source-after-brief-heal.md) |
-| `recovery-waits-for-suspended-reflector` | a [cost of the rounds](../campaigns-after-speed.md#a-recovery-waits-for-a-suspended-reflector) that outlast a flapping reflector |
+| `recovery-waits-for-suspended-reflector` | rounds [took two distant suspensions for flapping](../bugs/recovery-waits-for-suspended-reflector.md) |
 | `join-waits-for-lossy-side` | a join waits for [each side of a partition](../bugs/join-in-mesh-partition-uses-old-location.md) of the mesh |
 | `discarded-disk-serves-before-the-rack-announces` | joins wait for the [verdicts on an old disk](../collection-evidence.md#what-remains) |
 | `denial-precedes-route-of-moved-address` | [old records without evidence](../collection-evidence.md#what-remains) |

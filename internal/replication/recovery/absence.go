@@ -50,6 +50,8 @@ type absence struct {
 	isSilent, isSkipped bool
 	// isAway means that nothing has been heard since the session stopped working.
 	isAway bool
+	// isFirstSuspension means that the present absence has followed tuning.PathHoldDown without any.
+	isFirstSuspension bool
 	// isExcluded means that the source counts as skipped whatever its probes and its session show.
 	isExcluded bool
 	timing     absenceTiming
@@ -143,7 +145,7 @@ func (t *Tracker) recordReturn(now fabric.Instant, s *Source) {
 	if s.isSilent, s.isSkipped = false, false; !s.isAway {
 		return
 	}
-	s.isAway, s.isTimedOut, t.isIdle = false, false, false
+	s.isAway, s.isFirstSuspension, s.isTimedOut, t.isIdle = false, false, false, false
 	if s.timing.returnedAt, s.timing.priorSkipAt = now, s.timing.skipAt; s.hasStandingAnswer() {
 		s.timing.priorSkipAt = s.answer.skipAt
 	}

@@ -47,9 +47,10 @@ func (t *Tracker) repeatSwitchFlushes(now fabric.Instant) {
 }
 
 // isReachable reports whether r asks the reflector s and waits for its answer. A first suspension may be a failure, so r goes on
-// without s. Once s has returned in the same session, r outlasts its suspensions until it is skipped.
+// without s. While s flaps in the same session, r outlasts its suspensions until it is skipped, or is silent and has answered.
 func (t *Tracker) isReachable(s *Source, r *round) bool {
-	return s.isConnected() || s.isOpen() && !s.isSkipped && s.timing.returnedAt > max(s.sessionAt, r.requestedAt.Add(-t.skipTimeout))
+	isFlapping := !s.isFirstSuspension && s.timing.returnedAt > max(s.sessionAt, r.requestedAt.Add(-t.skipTimeout))
+	return s.isConnected() || s.isOpen() && isFlapping && !s.isSkipped && (!s.isSilent || !r.hasAnswered(s))
 }
 
 // selectMesh returns openMesh if each suspended reflector answers for its own records in r.

@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/core/tuning"
 )
 
 func (f *fixture) suspend(p *fakePeer) {
@@ -48,6 +49,34 @@ func TestAttemptOutlastsRepeatedSuspensions(t *testing.T) {
 	f.first.isBlocked = false
 	if f.runUntil(f.now.Sub(startedAt) + stepDuration); !f.IsComplete(since) {
 		t.Error("the round has not ended with the answer of the suspended reflector")
+	}
+}
+
+func TestSuspensionLongAfterAnotherInterruptsTheAttempt(t *testing.T) {
+	f := newServingFixture(t)
+	f.stall(f.first)
+	f.runUntil(f.now.Sub(startedAt) + tuning.PathHoldDown)
+	f.suspend(f.first)
+	f.edge.isBlocked = false
+	since := f.now
+	f.Require(since)
+	if f.runUntil(f.now.Sub(startedAt) + 2*silentAfter); !f.IsPartiallyComplete(since) {
+		t.Error("the round has recorded no answers without the silent reflector")
+	}
+}
+
+func TestRoundAwaitsNoSilentFlappingReflectorThatHasAnswered(t *testing.T) {
+	f := newFixture()
+	f.edge.isBlocked = true
+	f.connect(f.first, f.second, f.third, f.edge)
+	f.runUntil(3 * stepDuration)
+	f.stall(f.first)
+	f.suspend(f.first)
+	// The end of another session starts a new attempt.
+	f.disconnect(f.third)
+	f.edge.isBlocked = false
+	if f.runUntil(f.now.Sub(startedAt) + 2*silentAfter); !f.HasRecovered() {
+		t.Error("the round waits for a second answer of the silent reflector")
 	}
 }
 
