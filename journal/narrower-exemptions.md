@@ -24,6 +24,13 @@ Each new case of `internal/lab/check` was seen to fail with the former rule.
 Both new failures are [one bug](bugs/false-detection-drops-packets-of-lookup.md). No saved scenario changes its verdict.
 Seed 61000591 of the first row has 35 `isolated_drops` under both rules.
 
+## Two false alarms
+
+| alarm | cause | rule |
+|---|---|---|
+| 1,306 `lost_addresses` and 96 `final_mismatches` of real processes, with `on_demand` and reused IPs | bindings took a bridged tenant segment past the threshold, which the checker compared with its VMs alone | a tenant segment with a reused IP counts like a routed one. A binding per reused IP alone was too few: 255 VMs and one such IP had passed 256 records |
+| `isolated_advertisements` in dense seed 971001348 | a restarted, cut-off switch repeated a route from before the load, with the same version. An empty reflector then accepted another switch's copy of the original, and no log has acceptances from before the load | such a copy is no new route if its sender held the VM's initial location before the repeat, and has not advertised that version |
+
 ## What the lab still invents or hides
 
 - [A checkpoint in parts](bugs/checkpoint-in-parts-is-not-atomic.md) is atomic now, except the initial one, which is taken of a settled fabric without load.

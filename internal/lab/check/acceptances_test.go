@@ -72,7 +72,27 @@ func (s *script) restartBesideStaleDisk() (withdrawal *fabric.Address) {
 	return s.newRoute(2200, vmInRack2, 2, true)
 }
 
+// copyRepeatedRoute makes switch 3 restart in an isolation, and repeat the route of vmInRack2 at 2 s.
+// Reflector 1 accepts a copy of that route from switch 1 or 4 at 3 s.
+func (s *script) copyRepeatedRoute(sender fabric.RouterID) {
+	s.isolate(1000, 4000, importers[2:]...)
+	s.restart(1100, switch3, nil)
+	s.steps[len(s.steps)-1].at = 4100
+	s.advertise(2000, switch3, vmInRack2, 2, false)
+	s.acceptRoute(3000, reflector1, sender, s.newRoute(2000, vmInRack2, 2, false), node.SourceSwitchCopy)
+}
+
 var acceptanceCases = []violationCase{
+	{"copy of a repeated route is from a switch that has got it afterwards", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		if s.copyRepeatedRoute(switch1); isBroken {
+			s.restart(2100, switch1, nil)
+		}
+	}},
+	{"copy of a repeated route is from a sibling that has repeated it too", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		if s.copyRepeatedRoute(switch4); isBroken {
+			s.advertise(2000, switch4, vmInRack2, 2, false)
+		}
+	}},
 	{"reflector accepts the isolated route, and not that of an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		earlier, isolated := s.repeatLocationEpochInIsolation()
 		s.acceptRoute(3000, reflector1, switch3, choose(isBroken, isolated, earlier), node.SourceRoute)

@@ -17,7 +17,7 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 		return fabric.Never
 	}
 	first := c.findFirstAcceptance(record)
-	if first == nil || first.at < record.Time || c.hasConnectedAdvertisement(record, first.at) {
+	if first == nil || first.at < record.Time || c.hasConnectedAdvertisement(record, first.at) || c.isInitialCopy(first, record.Time) {
 		return fabric.Never
 	}
 	// A reflector has originated the record, or the check of another switch judges it.
@@ -33,6 +33,18 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 		return fabric.Never
 	}
 	return first.at
+}
+
+// isInitialCopy reports whether accepted is a copy of the location from before the load, whose first acceptance no log has:
+// its sender is a switch that has held that entry since before sentAt, until which the VM has had no event, and has never advertised this route.
+func (c *routerCheck) isInitialCopy(accepted *acceptance, sentAt fabric.Instant) bool {
+	if accepted.flag != 0 || accepted.sender.isReflector || c.vm.findLocationEpoch(sentAt) > 0 {
+		return false
+	}
+	c.loadSwitchTables()
+	held := c.getHeldEntry(accepted.sender, c.vmIndex, accepted.at)
+	return held.start < sentAt && held.rack == accepted.rack &&
+		!slices.ContainsFunc(c.vm.advertisements, func(sent routeMessage) bool { return sent.sender == accepted.sender && sent.id == accepted.id })
 }
 
 // hasStayed reports whether one location epoch of v in the rack id covers span, and its end.

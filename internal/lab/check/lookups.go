@@ -42,12 +42,12 @@ func (m *model) listResidents(r *router, s *segment) (indexes []int32) {
 	return indexes
 }
 
-// isOnDemand reports whether a switch may hold only the resolved keys of s. The threshold counts bindings too,
-// and routed packets cause at most one for the IP of each VM, and one for each reused IP.
+// isOnDemand reports whether a switch may hold only the resolved keys of s. The threshold counts bindings too:
+// at most one for each reused IP, and one for the IP of each VM, which a routed packet or a query for a reused IP can cause.
 func (m *model) isOnDemand(s *segment) bool {
-	maxRecordCount := len(s.vms)
-	if len(m.oracle.Networks[s.vni]) > 0 {
-		maxRecordCount += len(s.vms) + len(m.oracle.Tenures)
+	maxRecordCount := len(s.vms) + s.reusedIPCount
+	if len(m.oracle.Networks[s.vni]) > 0 || s.reusedIPCount > 0 {
+		maxRecordCount += len(s.vms)
 	}
 	return m.oracle.OnDemandThreshold != 0 && maxRecordCount > m.oracle.OnDemandThreshold
 }

@@ -5,7 +5,9 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/lab/topology"
 )
 
 // startPartialTable makes switch 5 join testVNI at 100 ms.
@@ -105,6 +107,11 @@ func TestPartialTables(t *testing.T) {
 		{"only a subnet above the threshold may stay partial", report.FinalMismatches, func(s *script, isBroken bool) {
 			s.startPartialTable(node.SegmentOnDemand)
 			s.oracle.OnDemandThreshold, s.oracle.Networks = choose(isBroken, 8, 7), map[fabric.VNI][]fabric.VNI{testVNI: {testVNI}}
+		}},
+		{"only the reused IPs of a tenant segment count towards its threshold", report.FinalMismatches, func(s *script, isBroken bool) {
+			s.startPartialTable(node.SegmentOnDemand)
+			s.oracle.OnDemandThreshold = 8
+			s.oracle.Tenures = map[fabric.IPv4][]plan.Tenure{reusedIP: {{VM: choose[topology.VMID](isBroken, otherTenantVM, vmInRack2)}}}
 		}},
 		{"a flow on demand needs a reflector", report.LateFailovers, func(s *script, isBroken bool) {
 			s.oracle.OnDemandThreshold = 1

@@ -86,6 +86,7 @@ type segment struct {
 	broadcasts     []int32
 	broadcastFlows []*flow
 	residents      rackResidents
+	reusedIPCount  int
 }
 
 // vmSummary is all that a table change needs of a vm. It is small because a history has 200 million such changes.
@@ -184,6 +185,9 @@ func (m *model) indexVMs(loadStart fabric.Instant) {
 		initialLocationEpochs[index].rack = source.Rack
 		m.vms[index] = vm{segment: current, position: int32(len(current.vms) - 1), locationEpochs: initialLocationEpochs[index : index+1 : index+1]}
 		m.summaries[index] = vmSummary{vni: current.vni, position: m.vms[index].position, initialRack: source.Rack}
+	}
+	for _, tenures := range m.oracle.Tenures {
+		m.vms[tenures[0].VM].segment.reusedIPCount++
 	}
 	for index, event := range m.oracle.Events {
 		current := &m.vms[event.VM]
