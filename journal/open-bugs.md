@@ -20,7 +20,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A restarted switch withdraws a VM whose next attach it has missed | | [found by reading](bugs/record-log-withdraws-reattached-vm.md): it cannot tell that from a deletion |
 | A restarted switch takes an older location | | [a power loss, or the loss of every other copy](switch-record-log.md#what-remains); the checker counts the latter as an exemption |
-| [A restored unmanaged address outlasts the recovery](bugs/restored-address-outlasts-recovery.md) | `networks/restore_undoes_later_changes` | |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
 | A rack that has returned shows as expired | | [found by reading](switch-record-log.md#what-remains) |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
+	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/link/peering/peeringtest"
@@ -313,6 +315,44 @@ func TestRestartedSwitchInheritsTheLoggedMarkOfItsRack(t *testing.T) {
 		f.send(&wire.Attachments{Records: test.later}, newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
 		if f.RunFor(2 * time.Second); f.edge.links.Find(localRack).GetAttachment().IsExpired != test.isExpired {
 			t.Errorf("%s: the link is %+v, expected IsExpired %t", name, f.edge.links.Find(localRack).GetAttachment(), test.isExpired)
+		}
+	}
+}
+
+// After a restore the mesh is complete, so the reflector takes no floor.
+func TestRackIsAskedAtOnceForAnAddressThatTheLogHasAsWithdrawn(t *testing.T) {
+	tombstone := localAddress
+	tombstone.Withdraw(2000, true)
+	for _, test := range []struct{ isLogged, isAbsent bool }{{true, true}, {true, false}, {false, true}} {
+		f, logged := newUnconnectedFixture(), device.LoggedRecords{}
+		if f.idleDuration, f.isAbsent = time.Nanosecond, test.isAbsent; test.isLogged {
+			logged.Addresses = []fabric.Address{tombstone}
+		}
+		f.edge.RestoreRecords(&memoryLog{}, logged)
+		f.connectReflector()
+		f.RunFor(time.Second)
+		status := newServingStatus(reflectorPeer)
+		status.IsMeshComplete = true
+		f.send(status, &wire.Readiness{IsComplete: true}, &wire.Addresses{Records: []fabric.Address{localAddress}})
+		f.RunFor(time.Second)
+		if _, isSent := f.findTimeout(); isSent != (test.isLogged && test.isAbsent) {
+			t.Errorf("%+v: a timeout is sent: %t", test, isSent)
+		}
+	}
+}
+
+func TestRackIsAskedAtOnceAfterItRepeatsAnExpiredIdleTime(t *testing.T) {
+	for _, hasExpired := range []bool{true, false} {
+		f := newFixture(t)
+		f.idleDuration, f.isAbsent = time.Nanosecond, true
+		answer := packet.IdleQuery{Key: localAddress.Key, Duration: f.edge.device.Config.AddressTimeout - 1, IsAbsent: true}
+		if hasExpired {
+			answer.Duration++
+		}
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindIdleQuery, Rack: localRack, IdleQuery: answer}))
+		f.RunFor(time.Second)
+		if _, isSent := f.findTimeout(); isSent != hasExpired {
+			t.Errorf("a timeout is sent: %t, after %+v", isSent, answer)
 		}
 	}
 }

@@ -3,10 +3,12 @@ package rack
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/node"
 )
 
 // Like a bridge, a rack knows how long a MAC has been silent. Its switches time an address out on that word alone,
@@ -19,6 +21,8 @@ const (
 	locationEpochEndMargin, locationEpochEndGracePeriod = 5 * time.Millisecond, 200 * time.Millisecond
 	// idleTimeRetention exceeds packet.MaxIdleInterval. An idle time that has been forgotten starts again at the next request.
 	idleTimeRetention = 3 * packet.MaxIdleInterval
+	// maxRepeatedIdleTimes fits one burst into the socket buffer of a switch.
+	maxRepeatedIdleTimes = 64
 )
 
 type idleTime struct {
@@ -27,6 +31,8 @@ type idleTime struct {
 	usedAt          fabric.Instant
 	// locationEpochEnd is packet.IdleQuery.LocationEpochEnd. It is converted once, because the next location epoch may have a number from before a step of fabric time.
 	locationEpochEnd fabric.Timestamp
+	// isAging means that a switch has asked for the idle time of the absent VM in order to time it out.
+	isAging bool
 }
 
 // departedVM is what the idle time of a VM that has left needs of it.
@@ -132,6 +138,27 @@ func (host *Host) handleIdleQuery(now fabric.Instant, rack *rack, source *link, 
 		reply.IdleQuery.IsAbsent, reply.IdleQuery.IsConfirmed = !isProbed, !isProbed || probeAge >= minProbeAge && probeAge <= maxProbeAge
 		// A timeout would withdraw only the version that the switch has, and the deletion withdraws every earlier one.
 		reply.IdleQuery.IsConfirmed = reply.IdleQuery.IsConfirmed && !rack.vms.isDeletionPending(key)
+		if !isProbed && request.IdleQuery.Location == packet.LocationUnstated {
+			current.isAging = true
+			rack.vms.idleTimes.byKey[key] = current
+		}
 	}
 	host.sendOnChannel(host.announcer.selectChannel(now, !reply.IdleQuery.IsAbsent), source, &reply)
+}
+
+// repeatIdleTimes gives the switch of target, which has begun to serve, the idle times on which a switch may have timed an address
+// out. Like a deletion, that tombstone may be lost with every table. An answer without RequestedAt only makes the switch ask.
+func (host *Host) repeatIdleTimes(now fabric.Instant, rack *rack, target *link) {
+	var answers []packet.IdleQuery
+	for key, current := range rack.vms.idleTimes.byKey {
+		if current.isAging && now.Sub(current.usedAt) <= idleTimeRetention {
+			answers = append(answers, packet.IdleQuery{Key: key, Duration: now.Sub(current.since), IsAbsent: true})
+		}
+	}
+	slices.SortFunc(answers, func(left, right packet.IdleQuery) int {
+		return cmp.Or(cmp.Compare(right.Duration, left.Duration), left.Compare(right.Key))
+	})
+	for _, answer := range answers[:min(len(answers), maxRepeatedIdleTimes)] {
+		host.sendOnChannel(node.DataChannel, target, &packet.Packet{Kind: packet.KindIdleQuery, Rack: rack.id, IdleQuery: answer})
+	}
 }

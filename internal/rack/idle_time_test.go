@@ -1,6 +1,7 @@
 package rack
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -133,4 +134,21 @@ func TestGuestIsSilentOnlyAfterMissedProbe(t *testing.T) {
 	f.expectIdleTime(vm, 10*time.Second+minProbeAge, true)
 	f.sendFromPort(vm, newDataFrame(vm.MAC))
 	f.expectIdleTime(vm, 0, false)
+}
+
+func TestIdleTimeOfAnAgedAddressIsRepeatedToASwitchThatServesAgain(t *testing.T) {
+	f, aged, moved := newFixture(t, nil), makeVM(1, false), makeVM(2, false)
+	for _, vm := range []config.VM{aged, moved} {
+		f.requireNoError(errors.Join(f.host.AddVM(f.Now, testRack, Arrival{VM: vm}), f.host.DeleteVM(f.Now, testRack, getKey(vm))))
+	}
+	f.RunFor(time.Second)
+	f.sendIdleQuery(aged)
+	f.host.SetCarrier(f.Now, testRack, f.Links[1].RouterID, false)
+	f.RunFor(time.Second)
+	f.host.SetCarrier(f.Now, testRack, f.Links[1].RouterID, true)
+	f.RunFor(time.Second)
+	answers := f.takeKind(packet.KindIdleQuery)
+	if len(answers) != 1 || answers[0].Link != f.Links[1] || answers[0].RequestedAt != 0 || answers[0].IdleQuery.Key != getKey(aged) || answers[0].IdleQuery.Duration < 2*time.Second {
+		t.Errorf("got %+v, expected one idle time of at least 2 s for %v, without RequestedAt", answers, aged.MAC)
+	}
 }

@@ -13,7 +13,12 @@ type floorTable struct {
 	byKey map[fabric.Key]fabric.Address
 	// watermark is the last that byKey was pruned for.
 	watermark fabric.Timestamp
+	// revived holds the addresses of local racks that the table may have as live although they were withdrawn, as after a restore.
+	revived []fabric.Address
 }
+
+// maxRevivedCount bounds floorTable.revived. Further addresses time out in their turn.
+const maxRevivedCount = 1 << 16
 
 // SetFloors precedes the first session.
 func (s *Set) SetFloors(addresses []fabric.Address) {
@@ -41,13 +46,20 @@ func (s *Set) raiseRecords(f *feed, records []fabric.Address) {
 		floors.byKey = nil
 		return
 	}
-	if s.replaceFloors(records); f.status.IsMeshComplete || !f.replica.NeedsCopies() {
-		return
-	}
 	var raised []fabric.Address
+	acceptsCopies := !f.status.IsMeshComplete && f.replica.NeedsCopies()
 	for index := range records {
-		if floor, isKnown := floors.byKey[records[index].Key]; isKnown && isBelowFloor(&records[index], &floor) {
-			records[index], raised = floor, append(raised, floor)
+		record := &records[index]
+		switch floor, isKnown := floors.byKey[record.Key]; {
+		case !isKnown:
+		case record.Supersedes(&floor):
+			// No later answer may be raised to an outdated floor.
+			floors.byKey[record.Key] = *record
+		case !isBelowFloor(record, &floor):
+		case acceptsCopies:
+			*record, raised = floor, append(raised, floor)
+		case floor.IsWithdrawn() && s.links.Find(record.Location()) != nil:
+			s.AddRevivedAddress(record.Key, record.Rack)
 		}
 	}
 	if len(raised) > 0 {
@@ -55,11 +67,23 @@ func (s *Set) raiseRecords(f *feed, records []fabric.Address) {
 	}
 }
 
-// replaceFloors overwrites each floor that one of records supersedes, so that no later answer is raised to an outdated one.
-func (s *Set) replaceFloors(records []fabric.Address) {
-	for index := range records {
-		if floor, isKnown := s.floors.byKey[records[index].Key]; isKnown && records[index].Supersedes(&floor) {
-			s.floors.byKey[floor.Key] = records[index]
+// AddRevivedAddress follows evidence, of a floor or of rack, that the address with key in rack has been withdrawn.
+func (s *Set) AddRevivedAddress(key fabric.Key, rack fabric.RackID) {
+	if len(s.floors.revived) < maxRevivedCount {
+		s.floors.revived = append(s.floors.revived, fabric.Address{Key: key, Rack: rack})
+	}
+}
+
+// ConsumeRevivedAddresses passes up to maxCount of floorTable.revived to consume, and keeps those for which it returns false.
+func (s *Set) ConsumeRevivedAddresses(maxCount int, consume func(fabric.Key, fabric.RackID) bool) {
+	queue := s.floors.revived
+	for range min(maxCount, len(queue)) {
+		if !consume(queue[0].Key, queue[0].Rack) {
+			queue = append(queue, queue[0])
 		}
+		queue = queue[1:]
+	}
+	if s.floors.revived = queue; len(queue) == 0 {
+		s.floors.revived = nil
 	}
 }

@@ -3,6 +3,7 @@ package learning
 import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/timing"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
@@ -75,14 +76,35 @@ func (aging *aging) verifyReturnedRack(now fabric.Instant, w *rackWatch) {
 	for _, tenant := range aging.learner.tenants.List((*tenants.Segment).HasLocalAddress) {
 		records = tenant.AppendTracked(records[:0])
 		for _, record := range records {
-			current := aging.learner.tasks[localKey{record.Key, record.Rack}]
-			if record.Location() != w.link.Rack || current != nil && current.purpose != purposeAge {
-				continue
-			}
-			if t := aging.startAging(now, w.link, tenant, record.Key); t != nil {
-				t.agedRecord, t.startedAt, t.hasExpired = record, now, true
-			}
+			aging.verifyExpiredAddress(now, w.link, tenant, &record)
 		}
+	}
+}
+
+// verifyRevivedAddresses asks the racks for the live addresses whose tombstones the fabric may have lost.
+func (aging *aging) verifyRevivedAddresses(now fabric.Instant) {
+	learner := aging.learner
+	if !learner.HasTable {
+		return
+	}
+	learner.feeds.ConsumeRevivedAddresses(taskBudget, func(key fabric.Key, rack fabric.RackID) bool {
+		tenant, l := learner.tenants.Find(key.VNI), learner.links.Find(rack)
+		if tenant == nil || l == nil {
+			return true
+		}
+		record, _ := tenant.Get(key.MAC)
+		aging.verifyExpiredAddress(now, l, tenant, &record)
+		return tenant.IsResolved(key.MAC) || tenant.GetState() == node.SegmentOnDemand
+	})
+}
+
+// verifyExpiredAddress withdraws record without a further timeout, if it is in the rack of l and that rack does not host its VM.
+func (aging *aging) verifyExpiredAddress(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address) {
+	if current := aging.learner.tasks[localKey{record.Key, l.Rack}]; record.Location() != l.Rack || current != nil && current.purpose != purposeAge {
+		return
+	}
+	if t := aging.startAging(now, l, tenant, record.Key); t != nil {
+		t.agedRecord, t.startedAt, t.hasExpired = *record, now, true
 	}
 }
 

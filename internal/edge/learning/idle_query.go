@@ -72,8 +72,14 @@ func (aging *aging) getAgingDelay(now fabric.Instant, t *task) time.Duration {
 }
 
 // ReceiveIdleReply withdraws an address whose VM has been silent for the address timeout. The answer must be recent,
-// and to a request that followed the record, which may otherwise be of the VM's return.
+// and to a request that followed the record, which may otherwise be of the VM's return. One without a request only starts a verification.
 func (learner *Learner) ReceiveIdleReply(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	if p.RequestedAt == 0 {
+		if p.IdleQuery.Duration >= learner.Config.AddressTimeout {
+			learner.feeds.AddRevivedAddress(p.IdleQuery.Key, l.Rack)
+		}
+		return
+	}
 	t := learner.tasks[localKey{p.IdleQuery.Key, l.Rack}]
 	if t == nil || p.RequestedAt > now {
 		return

@@ -58,6 +58,7 @@ func InitLearner(learner *Learner, d *device.Device, localLinks *links.Set, sele
 
 // Advance sends the probes that are due, and returns the next deadline.
 func (learner *Learner) Advance(now fabric.Instant) fabric.Instant {
+	learner.aging.verifyRevivedAddresses(now)
 	deadline := min(learner.aging.advanceAging(now), learner.runTasks(now), learner.neighborCache.announceOwnerChanges(now))
 	learner.neighborCache.advanceBindings(now)
 	learner.advertiseStaticSegments(now)
