@@ -100,7 +100,7 @@ The second has no stall, since a stalled commit reports nothing, and Pebble's go
 
 ## What remains
 
-- A signal does not end a reflector while a thread is in a stalled system call, nor a switch that is writing its drain file or its record log. Only the VM store has a child process; Pebble writes from its own threads.
+- A signal does not end a reflector while a thread is in a stalled system call, nor a switch that is writing its drain file or its configuration. Only the VM store and the record log have a child process; Pebble writes from its own threads.
 - A reflector that starts before its disk is mounted serves without that store, and acknowledges nothing from the mount until its restart.
 - Under `ProtectSystem=strict` the state directory is a bind mount of the unit. The steps for a failed disk have not been run there.
 - A stopped node cannot know that its whole directory was replaced by an earlier copy.

@@ -12,7 +12,7 @@ A switch stored only its drains. Four scripts on real processes had that cause, 
 
 ## Design
 
-One file of 48-byte entries, which a goroutine appends to (`internal/sys/recordlog`). Nothing waits for it, and a damaged entry costs only itself.
+One file of 48-byte entries, which a child process appends to (`internal/sys/recordlog`). Nothing waits for it, and a damaged entry costs only itself.
 
 | entry | written | after a start |
 |---|---|---|
@@ -70,8 +70,26 @@ The explorer has a switch of its own, so it does not run the floors. Before they
 After the fixes of the stale tombstone, the rollback and the switch's own mark, 800 seeds from 981000000 with routing (300 dense, 200 on demand, 300 recovery) had no wrong answer, and 13 missed deadlines instead of 12.
 The scenario of the further one, dense 981000152, fails under 3 of 30 seeds, and under 2 before.
 
+## The rules for disks
+
+The first version broke several of [those](disk-rules.md), and two scripts showed it.
+
+| rule | before | now |
+|---|---|---|
+| no disk call blocks an exit | a goroutine wrote | a child process makes every access, by the code of the VM store's. It costs 2 MB of private memory and 2 ms of initialization. A tmpfs cannot stall, so a lab has none |
+| each wait has a timeout | a start waited for the read | it starts without the log after 10 s. The entries stay in the file |
+| a file is not known by its name or size | the size, before a synced entry | the inode and the size, also every 10 s once the log has entries, and at the exit. Appends leave no hole, so a truncation cannot restore the size |
+| a suspect store is rewritten from memory | from the damaged file | removals and marks are in memory, 48 bytes each. Addresses come from the open descriptor, which outlasts a deletion, and from a file that has taken its name, as after a late mount |
+| the only good copy is not overwritten | any read error blocked the rewrite for good | only if the start could not read the file either |
+| read is not synced | | a file with removals or marks is rewritten at the first verification |
+| damage is no shorter history | entries beyond 4 MiB of backlog were dropped, so a tombstone could outlast its successor | the next write also drops every tombstone |
+
+The first draft rewrote at the start. The watermark is unknown then, so a switch that restarts often never dropped an address; an existing test showed that.
+Writes through `io_uring` or AIO would need no process, but the kernel awaits those at an exit too.
+
 ## What remains
 
+- A file that is deleted in the 10 s before a kill is lost, like a disk. Bytes that are overwritten in place are noticed only at a start, unless a rewrite comes first.
 - A power loss takes the moves of the last 30 s or so, and a crash those of one step.
 - If the newer location is lost on every reflector and the mesh is complete, the switch takes the older one until the rack announces the VM. That is most of the simulator's cases:
   the checker's exemption for them fell only from 21,141 to 19,633 in 400 dense seeds, so it is not narrowed.

@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"core/node", "sys/pressure", "config"},
 	// The DHCP library has the types of package net in its interface.
 	append([]string{"codec/dhcp"}, protocolPackages...),
-	{"sys/inherit", "sys/driver", "sys/store", "sys/mtls", "sys/seal", "sys/pki", "sys/tap", "sys/carrier", "sys/atomicfile", "sys/backup", "sys/recordlog"},
+	{"sys/inherit", "sys/driver", "sys/store", "sys/mtls", "sys/seal", "sys/pki", "sys/tap", "sys/carrier", "sys/atomicfile", "sys/diskworker", "sys/backup", "sys/recordlog"},
 	{"admin"},
 	{"agent"},
 	{"daemon"},

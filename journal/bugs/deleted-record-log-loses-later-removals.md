@@ -6,6 +6,8 @@
 
 **Cause:** the writer never checks its file. It syncs later entries to the unlinked file, or at an offset that is no multiple of `entrySize`, and logs no warning.
 
-**Fix:** before each synced entry the writer compares the file's size with its own count, and after a difference it warns and rewrites the file. The deleted entries stay lost until a restart, whose first table has the removals again.
+**Fix:** before each synced entry the writer compares the file's size with its own count, and after a difference it warns and rewrites the file.
 
-**Test:** `storage/deleted_record_log_loses_later_removals`.
+That left the earlier removals lost. The writer now keeps them in memory, and also [verifies the file](../switch-record-log.md#the-rules-for-disks) every 10 s and at its exit.
+
+**Tests:** `storage/deleted_record_log_loses_later_removals`, `storage/deleted_record_log_loses_earlier_removals`, `recordlog.TestChangedFileIsRewrittenWithEveryRemoval`.

@@ -15,6 +15,8 @@ The cost: 8 bytes per session, and each restart of a switch cancels and logs aga
 | a step in the changelog that deletes the logs | the first fix. It depends on the operator |
 | detect 0.4 on the switch | 0.4 changes no persistent file there, and a switch may have been down for the whole rollback |
 | give the records of an upgraded store new sequence numbers | a reflector that has missed a removal under 0.4 would revive the subnet |
+| the switch defers its removals until a reflector has heard the mesh | reasoned: in an upgrade in two halves, a reflector without a disk serves before it can hear one that has its disk. And a reflector with a complete mesh takes copies only as a session opens, so each switch would reset its sessions in every recovery of lost tables |
+| a reflector refuses a tombstone from before that time | it may be a removal under 0.4 that this reflector has missed, and refusing that joins two tenants |
 
 **Remains:** a switch whose first reflector has neither its disk of 0.4 nor heard one that has.
 

@@ -8,7 +8,6 @@
 
 **Fix:** a restart is refused unless the log's disk answers a write within 1 s, as for a reflector's store and the drain file.
 
-**Open:** the exit after a signal, as for those two. The VM store's child process would close it, at the cost of a second process per switch, which each move wakes. That was not built.
-The log stays, because without it a removed subnet joined two tenants.
+**The exit** after a signal needed a child process, as the VM store has: see [the rules for the log](../switch-record-log.md#the-rules-for-disks).
 
-**Tests:** `storage/stalled_record_log_blocks_switch_restart`, and `storage/stalled_record_log_blocks_switch_exit`, an expected failure with the other checks of the original script.
+**Tests:** `storage/stalled_record_log_blocks_switch_restart` and `storage/stalled_record_log_blocks_switch_exit`.

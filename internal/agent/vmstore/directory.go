@@ -9,15 +9,21 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"bilvane.example/evpn/internal/sys/diskworker"
 )
 
 // ErrLocked means that another process has the directory open.
 var ErrLocked = errors.New("another rack process uses it")
 
+var worker = diskworker.Worker[fileOperation, []byte]{Name: "evpn-vm-store", Run: (*fileOperation).run, RelayedErrors: []error{ErrChanged, ErrUnmounted, unix.EIO, unix.EROFS}}
+
+func init() { worker.ServeIfChild() }
+
 // Directory is the Disk of a rack process. From the first ExtendFile on, only a child process accesses the files.
 type Directory struct {
 	path, mountPoint string
-	writer           writerProcess
+	writer           diskworker.Process[fileOperation, []byte]
 	isWriting        bool
 
 	// mutex guards the remaining fields, and is not held during a call that can wait for the disk.
@@ -32,6 +38,7 @@ type Directory struct {
 func OpenDirectory(path string) (*Directory, error) {
 	mountPoint, err := findMountPoint(path)
 	directory := &Directory{path: path, mountPoint: mountPoint}
+	directory.writer.Worker = &worker
 	if err == nil {
 		err = directory.acquireLock()
 	}
@@ -94,7 +101,7 @@ func (directory *Directory) runOperation(file FileIndex, operation fileOperation
 	if !directory.isWriting {
 		return operation.run()
 	}
-	return directory.writer.runOperation(operation)
+	return directory.writer.RunOperation(operation)
 }
 
 // ReadFile implements Disk.
@@ -148,7 +155,7 @@ func (directory *Directory) RemoveFiles() error {
 
 // Close implements Disk.
 func (directory *Directory) Close() {
-	directory.writer.stop()
+	directory.writer.Stop()
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
 	directory.isClosed = true

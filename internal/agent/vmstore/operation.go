@@ -25,8 +25,6 @@ const (
 
 // fileOperation has the arguments of a method of Disk.
 type fileOperation struct {
-	// ID is repeated in the response.
-	ID                uint64
 	Kind              operationKind
 	Path, MountPoint  string
 	Size, Offset, End int

@@ -16,9 +16,13 @@ const chunkSize = 512 * entrySize
 type compaction struct {
 	output    *bufio.Writer
 	watermark fabric.Timestamp
-	seen      map[fabric.Key]struct{}
+	// dropsTombstones omits the withdrawn addresses of the following calls.
+	dropsTombstones bool
+	seen            map[fabric.Key]struct{}
 	// others holds the entries that are no addresses, last first.
-	others             [][]byte
+	others [][]byte
+	// syncedEntries is what finish has written of others.
+	syncedEntries      []byte
 	size, damagedCount int
 }
 
@@ -36,7 +40,7 @@ func (c *compaction) addEntries(data []byte) {
 			c.others = append(c.others, slices.Clone(entry))
 		default:
 			address, seenCount := decodeAddress(entry), len(c.seen)
-			if c.seen[address.Key] = struct{}{}; len(c.seen) > seenCount && !address.PrecedesWatermark(c.watermark) {
+			if c.seen[address.Key] = struct{}{}; len(c.seen) > seenCount && !address.PrecedesWatermark(c.watermark) && (!c.dropsTombstones || !address.IsWithdrawn()) {
 				c.writeData(entry)
 			}
 		}
@@ -68,10 +72,11 @@ func (c *compaction) finish() error {
 	contents, damagedCount := decodeEntries(slices.Concat(c.others...))
 	c.damagedCount += damagedCount
 	for _, record := range contents.Removals {
-		c.writeData(appendNetworkRecord(nil, kindRemoval, record))
+		c.syncedEntries = appendNetworkRecord(c.syncedEntries, kindRemoval, record)
 	}
 	for index := range contents.ExpiryMarks {
-		c.writeData(appendAttachment(nil, &contents.ExpiryMarks[index]))
+		c.syncedEntries = appendAttachment(c.syncedEntries, &contents.ExpiryMarks[index])
 	}
+	c.writeData(c.syncedEntries)
 	return c.output.Flush()
 }

@@ -1,38 +1,36 @@
-// Package recordlog is the file in which a switch keeps the records that it must not step back from after a restart. One goroutine
-// writes, and the loop never waits for it. Nothing is confirmed on the strength of the file, so a switch carries on without it.
+// Package recordlog is the file in which a switch keeps the records that it must not step back from after a restart. A child process
+// accesses the disk, and the loop never waits for it. Nothing is confirmed on the strength of the file, so a switch carries on without it.
 package recordlog
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"math"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
-	"bilvane.example/evpn/internal/sys/atomicfile"
+	"bilvane.example/evpn/internal/sys/diskworker"
 )
 
 const (
-	// The file is rewritten once it has growthFactor times its size after the last rewrite, plus one to three times minGrowth.
-	// All switches log at about the same rate, and on one host their rewrites must not coincide.
-	growthFactor, minGrowth = 3, 4 << 20
 	// maxPendingSize bounds the addresses that wait for a stalled or failing disk.
 	maxPendingSize = 4 << 20
 	// The buffer of pending entries is kept up to retainedSize, or retainedFactor times the last batch.
 	retainedSize, retainedFactor = 64 << 10, 8
-	// retryInterval follows a failed write, and stallTimeout bounds each wait for the writer.
-	retryInterval, stallTimeout = 10 * time.Second, time.Second
+	// Once per checkInterval, a file with entries is verified, and a failed write repeated.
+	checkInterval = 10 * time.Second
+	// readTimeout bounds the wait of Open for the writer, and stallTimeout each other one.
+	readTimeout, stallTimeout = 10 * time.Second, time.Second
 )
 
 // ErrStalled is the error of CheckRestart.
@@ -45,17 +43,24 @@ type Log struct {
 	wakeup, closing, closed chan struct{}
 	// probes carries a channel that the writer closes once the disk has answered.
 	probes chan chan struct{}
+	child  diskworker.Process[operation, result]
 
 	mutex   sync.Mutex
 	pending []byte
 	// needsSync means that pending has more than addresses, which must outlast a power loss.
-	needsSync bool
-	watermark fabric.Timestamp
+	needsSync, hasDroppedAddress bool
+	watermark                    fabric.Timestamp
 
-	// The writer owns the remaining fields. file is nil before its first write, and after an error.
-	file              *appendFile
-	size, rewriteSize int
-	hasFailed         bool
+	// The writer goroutine owns the remaining fields. local takes the place of child on a tmpfs.
+	local logFile
+	// syncedEntries holds the removals and expiry marks that were read or written. isComplete means that no file had others.
+	syncedEntries []byte
+	isComplete    bool
+	// isUnsynced means that syncedEntries was only read, perhaps from the page cache. The next verification is then a rewrite.
+	isUnsynced bool
+	// hasFailed makes the next write a rewrite, and postpones that to the next check.
+	hasFailed  bool
+	hasEntries bool
 }
 
 // GetPath returns the file of the switch whose configuration is at configPath. systemd sets STATE_DIRECTORY for a unit with StateDirectory.
@@ -64,39 +69,48 @@ func GetPath(configPath string) string {
 	return filepath.Join(cmp.Or(stateDirectory, filepath.Dir(configPath)), filepath.Base(configPath)+".records")
 }
 
-// Open reads the file at path, which is created at the first entry.
-func Open(path string, logger *slog.Logger) (*Log, device.LoggedRecords) {
+func newLog(path string, logger *slog.Logger) *Log {
+	if absolutePath, err := filepath.Abs(path); err == nil {
+		path = absolutePath
+	}
 	log := &Log{path: path, logger: logger, wakeup: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{}), probes: make(chan chan struct{})}
-	var compacted bytes.Buffer
-	c := newCompaction(&compacted, math.MinInt64)
-	size, err := log.compactFile(c)
-	contents, _ := decodeEntries(compacted.Bytes())
-	if err != nil || c.damagedCount > 0 {
-		logger.Warn("cannot read all of the record log", "path", path, "damaged_entries", c.damagedCount, "error", err)
-	}
-	if log.size = size; size%entrySize == 0 {
-		log.rewriteSize = drawRewriteSize(c.size)
-	}
-	go log.runWriter()
-	return log, contents
+	log.child.Worker = &worker
+	return log
 }
 
-func drawRewriteSize(size int) int { return growthFactor*size + minGrowth + rand.IntN(2*minGrowth) }
+// Open reads the file at path, which is created at the first entry.
+func Open(path string, logger *slog.Logger) (*Log, device.LoggedRecords) {
+	log, contents := newLog(path, logger), make(chan device.LoggedRecords, 1)
+	go func() {
+		contents <- log.readRecords()
+		log.runWriter()
+	}()
+	select {
+	case records := <-contents:
+		return log, records
+	case <-time.After(readTimeout):
+		logger.Warn("starting without the record log, whose disk does not answer", "path", path, "timeout", readTimeout)
+		return log, device.LoggedRecords{}
+	}
+}
 
-// compactFile adds the file to c, if it exists, finishes c, and returns the file's size.
-func (log *Log) compactFile(c *compaction) (size int, err error) {
-	file, err := os.Open(log.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, c.finish()
-	} else if err != nil {
-		return 0, err
+func (log *Log) runOperation(request operation) (result, error) {
+	if request.Path = log.path; log.local.isInMemory {
+		return log.local.runOperation(&request)
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return 0, err
+	return log.child.RunOperation(request)
+}
+
+func (log *Log) readRecords() device.LoggedRecords {
+	var status unix.Statfs_t
+	log.local.isInMemory = unix.Statfs(filepath.Dir(log.path), &status) == nil && status.Type == unix.TMPFS_MAGIC
+	answer, err := log.runOperation(operation{Kind: readOperation})
+	if err != nil || answer.DamagedCount > 0 {
+		log.logger.Warn("cannot read all of the record log", "path", log.path, "damaged_entries", answer.DamagedCount, "error", err)
 	}
-	return int(info.Size()), errors.Join(c.addFile(file, int(info.Size())), c.finish())
+	log.syncedEntries, log.isComplete, log.isUnsynced, log.hasEntries = answer.SyncedEntries, err == nil, len(answer.SyncedEntries) > 0, len(answer.Entries) > 0
+	contents, _ := decodeEntries(answer.Entries)
+	return contents
 }
 
 // AppendAddress implements device.RecordLog.
@@ -106,6 +120,8 @@ func (log *Log) AppendAddress(address *fabric.Address, watermark fabric.Timestam
 	if log.watermark = watermark; len(log.pending) < maxPendingSize {
 		log.wakeWriter()
 		log.pending = appendAddress(log.pending, address)
+	} else {
+		log.hasDroppedAddress = true
 	}
 }
 
@@ -139,7 +155,7 @@ func (log *Log) wakeWriter() {
 	}
 }
 
-// CheckRestart returns ErrStalled unless the disk completes or fails a write. A thread that waits for it would block execve.
+// CheckRestart returns ErrStalled unless the disk completes or fails a write. The next process would lack the pending entries.
 func (log *Log) CheckRestart() error {
 	answered, timeout := make(chan struct{}), time.After(stallTimeout)
 	for probes := log.probes; ; probes = nil {
@@ -153,121 +169,100 @@ func (log *Log) CheckRestart() error {
 	}
 }
 
-// probeDisk writes even without a pending entry, because one may follow before the restart. An error shows that the disk answers.
-func (log *Log) probeDisk() {
-	if probe, err := atomicfile.Create(log.path, 0o600); err == nil {
-		probe.Discard()
-		_ = atomicfile.SyncParent(log.path)
-	}
-}
-
-// Close writes the pending entries, unless the disk stalls.
+// Close writes the pending entries and verifies the file, unless the disk stalls.
 func (log *Log) Close() {
 	close(log.closing)
 	select {
 	case <-log.closed:
 	case <-time.After(stallTimeout):
 	}
+	log.child.Stop()
 }
 
 func (log *Log) runWriter() {
 	defer close(log.closed)
-	defer log.closeFile()
-	for isClosing := false; !isClosing; {
-		wakeup, retry := log.wakeup, (<-chan time.Time)(nil)
-		if log.hasFailed {
-			wakeup, retry = nil, time.After(retryInterval)
+	defer log.local.closeFile()
+	var checks <-chan time.Time
+	for isCheckDue, isClosing := false, false; ; {
+		if !log.hasFailed || isCheckDue {
+			for log.writePending(isCheckDue && log.hasEntries) {
+				isCheckDue = false
+			}
+		}
+		if isClosing {
+			return
+		}
+		if isCheckDue = false; checks == nil && log.hasEntries {
+			checks = time.Tick(checkInterval)
 		}
 		select {
-		case <-wakeup:
-		case <-retry:
+		case <-log.wakeup:
+		case <-checks:
+			isCheckDue = true
 		case answered := <-log.probes:
-			log.probeDisk()
+			// The probe writes even without a pending entry, because one may follow before the restart. An error is an answer too.
+			_, _ = log.runOperation(operation{Kind: probeOperation})
 			close(answered)
 		case <-log.closing:
-			isClosing = true
-		}
-		for log.writePending() {
+			isCheckDue, isClosing = true, true
 		}
 	}
 }
 
-// writePending reports whether it has written something.
-func (log *Log) writePending() bool {
+// writePending reports whether it has had work, and has succeeded. With verifiesFile it also repairs a file that has changed.
+func (log *Log) writePending(verifiesFile bool) bool {
 	log.mutex.Lock()
 	// The loop appends only beyond batch, which stays in pending until it is written.
-	batch, needsSync, watermark := log.pending, log.needsSync, log.watermark
-	log.needsSync = false
+	batch, needsSync, hasDroppedAddress, watermark := log.pending, log.needsSync, log.hasDroppedAddress, log.watermark
+	log.needsSync, log.hasDroppedAddress = false, false
 	log.mutex.Unlock()
-	if len(batch) == 0 {
+	if len(batch) == 0 && !verifiesFile && !hasDroppedAddress {
 		return false
 	}
-	var err error
-	if log.hasFailed || log.size+len(batch) > log.rewriteSize || needsSync && log.isFileChanged() {
-		err = log.rewriteFile(batch, watermark)
-	} else {
-		err = log.appendToFile(batch, needsSync)
+	log.hasEntries, verifiesFile = true, verifiesFile || needsSync
+	err := errRewriteDue
+	if !log.hasFailed && !hasDroppedAddress && (!log.isUnsynced || !verifiesFile) {
+		err = log.appendEntries(batch, needsSync, verifiesFile)
+	}
+	if errors.Is(err, errChanged) {
+		log.logger.Warn("rewriting the record log", "path", log.path, "cause", err)
+	}
+	if errors.Is(err, errChanged) || errors.Is(err, errRewriteDue) {
+		err = log.rewriteFile(batch, watermark, hasDroppedAddress)
 	}
 	if err != nil && !log.hasFailed {
 		log.logger.Warn("cannot write the record log", "error", err)
 	}
-	if log.hasFailed = err != nil; log.hasFailed {
-		return false
-	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
+	if log.hasFailed = err != nil; log.hasFailed {
+		log.hasDroppedAddress = log.hasDroppedAddress || hasDroppedAddress
+		return false
+	}
 	if log.pending = append(batch[:0], log.pending[len(batch):]...); len(log.pending) == 0 && cap(log.pending) > max(retainedSize, retainedFactor*len(batch)) {
 		log.pending = nil
 	}
 	return true
 }
 
-// isFileChanged reports whether another program has deleted or truncated the file, so that no start could read a further entry.
-func (log *Log) isFileChanged() bool {
-	var size int
-	if info, err := os.Stat(log.path); err == nil {
-		size = int(info.Size())
-	}
-	if size != log.size {
-		log.logger.Warn("the record log has been changed, and may lack entries", "path", log.path, "size", size, "expected_size", log.size)
-	}
-	return size != log.size
-}
-
-func (log *Log) appendToFile(batch []byte, needsSync bool) (err error) {
-	if log.file == nil {
-		if log.file, err = openAppendFile(log.path); err != nil {
-			return err
+func (log *Log) appendEntries(batch []byte, needsSync, verifiesFile bool) error {
+	_, err := log.runOperation(operation{Kind: appendOperation, Entries: batch, NeedsSync: needsSync, VerifiesFile: verifiesFile})
+	if err == nil && needsSync {
+		for entry := range slices.Chunk(batch, entrySize) {
+			if entry[0] != kindAddress {
+				log.syncedEntries = append(log.syncedEntries, entry...)
+			}
 		}
 	}
-	if err = log.file.appendData(batch); err == nil && needsSync {
-		err = errors.Join(log.file.Sync(), atomicfile.SyncParent(log.path))
-	}
-	log.size += len(batch)
 	return err
 }
 
-// rewriteFile also follows an error, after which the file may end in a part of an entry.
-func (log *Log) rewriteFile(batch []byte, watermark fabric.Timestamp) error {
-	log.closeFile()
-	replacement, err := atomicfile.Create(log.path, 0o600)
-	if err != nil {
-		return err
+func (log *Log) rewriteFile(batch []byte, watermark fabric.Timestamp, dropsTombstones bool) error {
+	answer, err := log.runOperation(operation{
+		Kind: rewriteOperation, Entries: slices.Concat(log.syncedEntries, batch), Watermark: watermark, DropsTombstones: dropsTombstones, SkipsUnreadable: log.isComplete,
+	})
+	if err == nil {
+		log.syncedEntries, log.isComplete, log.isUnsynced = answer.SyncedEntries, true, false
 	}
-	defer replacement.Discard()
-	c := newCompaction(replacement, watermark)
-	c.addEntries(batch)
-	if _, err := log.compactFile(c); err != nil {
-		return err
-	}
-	log.size, log.rewriteSize = c.size, drawRewriteSize(c.size)
-	return replacement.Commit()
-}
-
-func (log *Log) closeFile() {
-	if log.file != nil {
-		// Each write has reported its error.
-		_ = log.file.Close()
-		log.file = nil
-	}
+	return err
 }

@@ -14,6 +14,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/core/vrf"
 	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/sys/atomicfile"
 )
 
 func makeAddress(index, sequence int) fabric.Address {
@@ -33,6 +34,14 @@ func appendEntries(path string, watermark fabric.Timestamp, addresses []fabric.A
 		log.AppendNetworkRecord(record)
 	}
 	return contents
+}
+
+// openWithoutWriter leaves the calls of writePending to the test.
+func openWithoutWriter(tb testing.TB, path string) *Log {
+	log := newLog(path, slog.New(slog.DiscardHandler))
+	log.readRecords()
+	tb.Cleanup(func() { log.child.Stop(); log.local.closeFile() })
+	return log
 }
 
 func expectContents(t *testing.T, path string, expected device.LoggedRecords) {
@@ -100,19 +109,17 @@ func TestRewriteDropsOnlyWhatPrecedesTheWatermark(t *testing.T) {
 func TestOneProcessRewritesItsFileAndKeepsEveryAddress(t *testing.T) {
 	const addressCount = 3*chunkSize/entrySize + 1
 	path := filepath.Join(t.TempDir(), "records")
-	log, _ := Open(path, slog.New(slog.DiscardHandler))
-	// The test takes over from the writer goroutine, so that no entry exceeds maxPendingSize.
-	log.Close()
-	defer log.closeFile()
+	// Without the writer goroutine, no entry exceeds maxPendingSize.
+	log := openWithoutWriter(t, path)
 	expected := make([]fabric.Address, addressCount+1)
 	for sequence := range 4 * minGrowth / entrySize {
 		index := min(sequence, addressCount)
 		expected[index] = makeAddress(index, sequence)
 		if log.AppendAddress(&expected[index], 0); sequence%1000 == 0 {
-			log.writePending()
+			log.writePending(false)
 		}
 	}
-	log.writePending()
+	log.writePending(false)
 	const maxSize = 3*minGrowth + growthFactor*(addressCount+1)*entrySize
 	if info, err := os.Stat(path); err != nil || info.Size() > maxSize {
 		t.Errorf("the file is %+v with the error %v, expected at most %d bytes", info, err, maxSize)
@@ -124,11 +131,66 @@ func TestOneProcessRewritesItsFileAndKeepsEveryAddress(t *testing.T) {
 
 func TestFailedWriteIsRepeated(t *testing.T) {
 	directory, address := filepath.Join(t.TempDir(), "missing"), makeAddress(1, 1)
-	log := &Log{path: filepath.Join(directory, "records"), logger: slog.New(slog.DiscardHandler), rewriteSize: minGrowth}
-	if log.AppendAddress(&address, 0); log.writePending() || os.Mkdir(directory, 0o700) != nil || !log.writePending() {
+	log := openWithoutWriter(t, filepath.Join(directory, "records"))
+	if log.AppendAddress(&address, 0); log.writePending(false) || os.Mkdir(directory, 0o700) != nil || !log.writePending(false) {
 		t.Error("expected a failure without the directory, and then a success")
 	}
 	expectContents(t, log.path, device.LoggedRecords{Addresses: []fabric.Address{address}})
+}
+
+func TestChangedFileIsRewrittenWithEveryRemoval(t *testing.T) {
+	read, written, foreign := &vrf.Record{Key: vrf.GetNetworkKey(7), Sequence: 1}, &vrf.Record{Key: vrf.GetNetworkKey(8), Sequence: 1}, &vrf.Record{Key: vrf.GetNetworkKey(9), Sequence: 1}
+	address := makeAddress(1, 1)
+	for name, test := range map[string]struct {
+		changeFile func(path string) error
+		expected   device.LoggedRecords
+	}{
+		"deleted":   {os.Remove, device.LoggedRecords{Addresses: []fabric.Address{address}, Removals: []*vrf.Record{read, written}}},
+		"truncated": {func(path string) error { return os.Truncate(path, 20) }, device.LoggedRecords{Addresses: []fabric.Address{}, Removals: []*vrf.Record{read, written}}},
+		"replaced by a file of the same size": {func(path string) error {
+			return atomicfile.Write(path, bytes.NewReader(bytes.Repeat(appendNetworkRecord(nil, kindRemoval, foreign), 3)), 0o600)
+		}, device.LoggedRecords{Addresses: []fabric.Address{address}, Removals: []*vrf.Record{read, written, foreign}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "records")
+			appendEntries(path, 0, nil, read)
+			log := openWithoutWriter(t, path)
+			log.AppendAddress(&address, 0)
+			log.AppendNetworkRecord(written)
+			log.writePending(false)
+			if err := test.changeFile(path); err != nil {
+				t.Fatal(err)
+			}
+			log.writePending(true)
+			expectContents(t, path, test.expected)
+		})
+	}
+}
+
+func TestCloseRepairsDeletedFile(t *testing.T) {
+	path, removal := filepath.Join(t.TempDir(), "records"), &vrf.Record{Key: vrf.GetNetworkKey(7), Sequence: 1}
+	appendEntries(path, 0, nil, removal)
+	log, _ := Open(path, slog.New(slog.DiscardHandler))
+	if err := errors.Join(log.CheckRestart(), os.Remove(path)); err != nil {
+		t.Fatal(err)
+	}
+	log.Close()
+	expectContents(t, path, device.LoggedRecords{Addresses: []fabric.Address{}, Removals: []*vrf.Record{removal}})
+}
+
+// The successor of the tombstone exceeds maxPendingSize.
+func TestDroppedAddressLeavesNoTombstone(t *testing.T) {
+	path, live, moved := filepath.Join(t.TempDir(), "records"), makeAddress(1, 2), makeAddress(2, 1)
+	log, tombstone := openWithoutWriter(t, path), makeAddress(1, 1)
+	tombstone.Withdraw(1e12, false)
+	log.AppendAddress(&tombstone, 0)
+	log.writePending(false)
+	for range maxPendingSize/entrySize + 1 {
+		log.AppendAddress(&moved, 0)
+	}
+	log.AppendAddress(&live, 0)
+	log.writePending(false)
+	expectContents(t, path, device.LoggedRecords{Addresses: []fabric.Address{moved}})
 }
 
 func FuzzDecodeEntries(f *testing.F) {
@@ -154,9 +216,7 @@ func FuzzDecodeEntries(f *testing.F) {
 // BenchmarkAppend logs batches of 1,000 moves of 60,000 addresses, and includes the rewrites.
 func BenchmarkAppend(b *testing.B) {
 	const batchSize, addressCount = 1000, 60_000
-	log, _ := Open(filepath.Join(b.TempDir(), "records"), slog.New(slog.DiscardHandler))
-	log.Close()
-	defer log.closeFile()
+	log := openWithoutWriter(b, filepath.Join(b.TempDir(), "records"))
 	sequence := 0
 	for b.ReportAllocs(); b.Loop(); {
 		for range batchSize {
@@ -164,6 +224,6 @@ func BenchmarkAppend(b *testing.B) {
 			address := makeAddress(sequence*7919%addressCount, sequence)
 			log.AppendAddress(&address, 0)
 		}
-		log.writePending()
+		log.writePending(false)
 	}
 }

@@ -3,7 +3,7 @@
 
 The disk of the record logs stalls, and a VM moves. leaf-3 outlasts SIGTERM and SIGKILL.
 
-Cause: a thread of the switch writes the record log (internal/sys/recordlog). --control moves no VM during the stall.
+Cause: a thread of the switch wrote the record log (internal/sys/recordlog). --control moves no VM during the stall.
 """
 import signal
 
