@@ -165,6 +165,22 @@ func TestOwnerIsIndependentOfOrderAndPath(t *testing.T) {
 	}
 }
 
+// A stale route of the IP is live, and the latest claim's binding overtakes its address.
+func TestBindingBeforeItsAddressAnnouncesNoEarlierOwner(t *testing.T) {
+	const staleMAC, formerMAC, ownerMAC fabric.MAC = 0x0200_0001_0001, 0x0200_0001_0002, 0x0200_0001_0003
+	f := newFixture(t, append(listRemoteRoutes(), newAddressUpdate(staleMAC, serviceIPv4, 10), newAddressUpdate(formerMAC, serviceIPv4, 20))...)
+	tombstone := newAddressUpdate(formerMAC, 0, 20)
+	tombstone.Records[0].WithdrawnAt = 1
+	f.send(tombstone)
+	f.listAnnouncedMACs()
+	f.send(newDeclaration(serviceIPv4.ToIP(), ownerMAC, remoteRack, 31))
+	f.RunFor(100 * time.Millisecond)
+	f.send(newAddressUpdate(ownerMAC, serviceIPv4, 30))
+	if announced := f.listAnnouncedMACs(); !slices.Equal(announced, []fabric.MAC{ownerMAC}) {
+		t.Errorf("the rack got %v, expected only %v", announced, ownerMAC)
+	}
+}
+
 func TestSenderToDeletedMACIsToldTheNewOwner(t *testing.T) {
 	for ownerSequence, expected := range map[fabric.Sequence][]fabric.MAC{4: nil, 6: {otherMAC}} {
 		tombstone := newAddressUpdate(remoteMAC, 0, 5)

@@ -39,7 +39,7 @@ func getTenure(owner *table.IPOwner) ipTenure {
 
 // isSuccessor reports whether owner has taken its IP from former.
 func isSuccessor(owner *table.IPOwner, former ipTenure) bool {
-	return owner.IsLatestClaim() && owner.MAC != former.mac && max(owner.Route.GetClaimTime(), fabric.Timestamp(owner.Binding.Sequence)) > former.claimedAt
+	return owner.IsLatestClaim() && owner.MAC != former.mac && max(owner.Route.GetClaimTime(), getTenure(owner).claimedAt) > former.claimedAt
 }
 
 // releasedIPs holds the last owners of the IPs that have recently left their addresses. A tombstone has no IP.

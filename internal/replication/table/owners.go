@@ -51,7 +51,9 @@ func (owner *IPOwner) HasRival(mac fabric.MAC) bool {
 	return owner.RouteCount > 1 || cmp.Or(owner.Route.MAC, mac) != mac || cmp.Or(owner.Binding.MAC, mac) != mac
 }
 
-// IsLatestClaim reports whether MAC has a live record of the IP, and no live address of another MAC has a later one.
+// IsLatestClaim reports whether MAC has a live record of the IP, and no other MAC has a later one. The address of a binding may be on its way.
 func (owner *IPOwner) IsLatestClaim() bool {
-	return owner.IsUndisputed || owner.MAC != 0 && owner.MAC == owner.Route.MAC
+	binding := &owner.Binding
+	isOvertaken := binding.MAC != owner.MAC && !binding.IsWithdrawn() && binding.Sequence > fabric.Sequence(owner.Route.GetClaimTime())
+	return owner.IsUndisputed || owner.MAC != 0 && owner.MAC == owner.Route.MAC && !isOvertaken
 }
