@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/codec/wire"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/core/node"
 	"bilvane.example/evpn/internal/core/vrf"
 )
@@ -88,6 +89,36 @@ func TestCutOffSwitchStopsRoutingReassignedSubnet(t *testing.T) {
 		if sent := f.routePacket(receiverIP); sent != nil {
 			t.Errorf("after the reassignment of VNI %d the switch sent %+v, expected a drop", vni, sent)
 		}
+	}
+}
+
+func TestPartialTableRoutesByItsRecordsWhileTheReflectorRecovers(t *testing.T) {
+	f := newPartialFixture(config.ImportOnDemand)
+	f.send(&wire.NetworkRecords{Records: []*vrf.Record{
+		{Key: vrf.GetNetworkKey(redNetwork), Sequence: 1, Value: &vrf.Network{Name: "red", VNI: 9001}},
+		newSubnetRecord(redNetwork, testVNI, 1), newSubnetRecord(redNetwork, routedVNI, 1),
+	}})
+	f.reflector.OnMessage = nil
+	f.edge.tenants.Join(f.Now, routedVNI)
+	f.RunFor(settleTime)
+	receiver := fabric.Address{Key: fabric.Key{VNI: routedVNI, MAC: remoteMAC}, Rack: remoteRack, Sequence: 1, IP: receiverIP}
+	f.send(&wire.HostingRacks{VNI: routedVNI, Racks: []fabric.RackID{remoteRack}}, &wire.Addresses{IsBulk: true, Records: []fabric.Address{receiver}}, newAnswerEnd(routedVNI))
+	if sent := f.routePacket(receiverIP); sent != nil {
+		t.Fatalf("sent %+v, expected a wait for the lookup while the reflector serves", sent)
+	}
+	f.edge.HandleDisconnect(f.Now, f.reflector.Connection)
+	f.RunFor(5 * time.Second)
+	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+	f.send(&wire.Status{HasView: true})
+	f.RunFor(time.Second)
+	if !f.edge.device.IsOnline || f.edge.device.IsServing {
+		t.Fatalf("the service is %+v, expected a lease and no synchronized feed", f.edge.device.Service)
+	}
+	if f.routePacket(receiverIP) == nil {
+		t.Errorf("the packet for receiverIP is not routed; drops: %v", f.edge.device.Drops)
+	}
+	if f.routePacket(receiverIP+1) != nil || f.edge.device.Counters.HostSearches != 0 {
+		t.Errorf("HostSearches is %d, expected a wait for the lookup of an IP without an owner", f.edge.device.Counters.HostSearches)
 	}
 }
 

@@ -137,8 +137,9 @@ func (r *Router) findHost(now fabric.Instant, network vrf.NetworkID, record *vrf
 }
 
 // lookUpIP reports whether the table decides where ip is. A cut-off switch gets no answer, so it routes by the records that it holds.
+// So does one whose reflectors all recover, but it awaits the answer for an IP without an owner.
 func (r *Router) lookUpIP(now fabric.Instant, tenant *tenants.Segment, ip fabric.IP) bool {
-	return r.Tenants.LookUpIP(now, tenant, ip) || tenant.IsPartial() && r.IsLearning && !r.IsOnline
+	return r.Tenants.LookUpIP(now, tenant, ip) || tenant.IsPartial() && r.IsLearning && (!r.IsOnline || !r.IsServing && tenant.FindIPOwner(ip).MAC != 0)
 }
 
 // importSegment returns nil only for a trace, which joins nothing.
