@@ -17,6 +17,9 @@ type networkEntry struct {
 	// overlaps has a rival of each subnet that has one. It is valid with hasOverlapsListed.
 	overlaps          map[Key]*Record
 	hasOverlapsListed bool
+	// disjointPrefixes has the gateways of subnets in ascending order while none overlap, so that a change needs no sort.
+	// It is nil until a call is planned, so a switch has none.
+	disjointPrefixes []subnetPrefix
 	// routes is nil until the first lookup.
 	routes *bart.Table[[]*Record]
 	// unbuiltCount is the number of buckets of the table, from the first, whose records routes may lack.

@@ -206,7 +206,8 @@ func (table *Table) updateIndexes(record *Record, isAdded bool) {
 	case *Subnet:
 		table.noteDefinition(NetworkID(record.Owner))
 		entry := table.getOrCreateEntry(NetworkID(record.Owner))
-		entry.subnets, entry.hasOverlapsListed = updateList(entry.subnets, record, isAdded), false
+		entry.subnets = updateList(entry.subnets, record, isAdded)
+		entry.updateOverlaps(record, value, isAdded)
 		table.updateSubnetRoutes(entry, record, isAdded)
 	case *Declaration:
 		table.counts.Prefixes += sign * len(value.Prefixes)
