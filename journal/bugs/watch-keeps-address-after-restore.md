@@ -1,0 +1,10 @@
+# A watch keeps an address that a restore has lost
+
+Found by a tester (a model), in a run with random faults. **Promise:** A6, `watch --list` builds a true copy, which may lack changes only until the next `watching`.
+
+A VM is created after a backup, and ends with its server. Every reflector and switch is lost, and the backup is restored. A running watch prints `watching` again, and no withdrawal of that address, which no node has.
+
+**Cause:** `watchTable.endListing` (`client/watchtable.go`) takes an absent record for a lag of the reflector, until the watermark passes its claim. By reading, that takes at least `tombstone_retention`, and has no bound while a reflector is absent.
+The stream does not say that the fabric has lost its table.
+
+**Not fixed.** **Test:** `core/watch_keeps_address_after_restore`, an expected failure.
