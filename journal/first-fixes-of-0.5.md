@@ -57,4 +57,5 @@ At 88ae86c8, from seed 920000000. [The manual](../docs/guarantees.md#known-viola
 - The checker's `announcement_delayed_by_fault` accepts a fault anywhere, and `TestCachedFlowToDeadRackStartsSearch` allows 1 s.
 - The mutant `store-lacks-changes-of-the-rack` survives `TestLifecycleModel`, and now names a unit test.
 - Four scripts make their conflict of networks by reloading a reflector with an empty mesh, and not by a restore.
-- The black-box run of CI asserts 8 counters, an intermittent row has no limit of failing streams, and the upgrade tests skip in a shallow clone, now with a warning.
+
+[A later entry](checks-that-can-fail.md) has the repairs of CI's own checks.

@@ -22,7 +22,7 @@ const (
 var counterNames = []string{
 	"loops", "duplicates", "echoes", "late_broadcasts", "late_withdrawals", "late_failovers", "late_moves", "stale_overrides",
 	"lost_addresses", "isolated_advertisements", "isolated_drops", "tenant_leaks", "final_mismatches",
-	"migration_losses", "migrant_duplicates", "wrong_states", "late_deletions", "early_timeouts", "wrong_lookups",
+	"migration_losses", "migrant_duplicates", "wrong_states", "late_states", "late_calls", "late_deletions", "early_timeouts", "wrong_lookups",
 	"network_leaks", "wrong_deliveries", "packet_losses", "forged_deliveries", "cleartext_packets", "watch_regressions", "watch_mismatches", "unexercised_checks",
 }
 
@@ -49,11 +49,13 @@ type checker struct {
 	vmIndexes                 map[[2]int]int      // by VNI and VM number
 	migrations                map[int][]Migration // by VM index
 	waivedViolations          map[violationKey]bool
+	ingressDeliveries         map[[2]int][]time.Duration // by flow and ingress: the send times of the frames that reached a rack
 }
 
 func newChecker(record *Record, restartGrace time.Duration) *checker {
 	check := &checker{record, restartGrace, getConvergenceDeadline(record, record.LoadEnd), getFinalAgingDeadline(record, record.LoadEnd), nil,
-		map[networkKey]*network{}, map[violationKey]*violation{}, map[string]int{}, map[string][]time.Duration{}, indexVMs(record.VMs), map[int][]Migration{}, map[violationKey]bool{}}
+		map[networkKey]*network{}, map[violationKey]*violation{}, map[string]int{}, map[string][]time.Duration{}, indexVMs(record.VMs), map[int][]Migration{}, map[violationKey]bool{},
+		map[[2]int][]time.Duration{}}
 	if record.Options.IgnoresDeadlines {
 		check.convergedAt = record.FinalReadStart
 	}
@@ -77,6 +79,7 @@ func checkRecord(record *Record, restartGrace time.Duration) *checker {
 	check.checkTables()
 	check.checkMigrations()
 	check.checkStates()
+	check.checkStorageFailures()
 	check.checkLookups()
 	check.checkPackets()
 	check.checkARP()

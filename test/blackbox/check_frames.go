@@ -22,6 +22,9 @@ func (check *checker) checkFrames() {
 	for id, path := range paths {
 		if deliveredRacks := check.checkPath(id, path); len(path) > 0 {
 			check.checkDelivery(id, path, deliveredRacks)
+			if key := [2]int{check.Frames[id].Flow, path[0].To}; deliveredRacks != 0 {
+				check.ingressDeliveries[key] = append(check.ingressDeliveries[key], check.Frames[id].At)
+			}
 		}
 	}
 	for index, flow := range check.Flows {
@@ -131,9 +134,9 @@ func (check *checker) checkDelivery(id int, path []Hop, deliveredRacks NodeSet) 
 			check.reportViolation(violationKey{"final_mismatches", rack, frame.Flow, -1}, frame.At, "frame of flow %+v not delivered, last hop %+v", flow, lastHop)
 		case check.getNetwork(frame.At-time.Second, to, check.restartGrace).isFaultFree:
 			check.counts["deliveries_missed_without_fault"]++
-		case !flow.IsBroadcast && check.mayLackLookups(path[0].From, path[0].VNI, from, to):
+		case holder == ingress && check.mayLackLookup(ingress, frame.Flow, frame.At):
 			check.counts["exempt_frame_without_lookup"]++
-		case !lastHop.IsDropped && !check.isDeadlineWaived(frame.At) && check.areCutOff(makeSet(holder), from, lastHop.At) && check.hasKnownPath(holder, rack, from, to, check.restartGrace) &&
+		case !lastHop.IsDropped && check.areCutOff(makeSet(holder), from, lastHop.At) && check.hasKnownPath(holder, rack, from, to, check.restartGrace) &&
 			(holder == ingress || check.getWorkingLinks(check.getNetwork(from, to, 0), rack).contains(holder)):
 			check.reportViolation(violationKey{"isolated_drops", holder, frame.Flow, check.findEpoch(frame.At)}, frame.At, "dropped a frame of flow %+v for rack %d, last hop %+v", flow, rack, lastHop)
 		}
@@ -154,9 +157,6 @@ func (check *checker) checkGap(flowIndex, rack int, start, end time.Duration, in
 		}) {
 			return "exempt_gap_without_path"
 		}
-		if !flow.IsBroadcast && check.mayLackLookups(sourceRack, check.VMs[flow.Source].VNI, from, to) {
-			return "exempt_gap_without_lookup"
-		}
 		ingresses = nil
 		for _, hop := range ingressHops {
 			if hop.At < from || hop.At > to {
@@ -164,6 +164,8 @@ func (check *checker) checkGap(flowIndex, rack int, start, end time.Duration, in
 			}
 			if ingresses = slices.Compact(append(ingresses, hop.To)); !hop.IsDropped && check.isIngressExempt(hop, rack) {
 				return "exempt_gap_with_path_only_from_other_ingress"
+			} else if !hop.IsDropped && check.mayLackLookup(hop.To, flowIndex, hop.At) {
+				return "exempt_gap_without_lookup"
 			}
 		}
 		return ""

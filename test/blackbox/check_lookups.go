@@ -44,13 +44,21 @@ func (check *checker) mustImport(node, vni int, start, end time.Duration) bool {
 	})
 }
 
-// mayLackLookups reports whether a switch of rack imports vni on demand, and was not joined to every reflector during the interval.
-// docs/large-segments.md then promises nothing for a destination that this switch has not used.
-func (check *checker) mayLackLookups(rack, vni int, from, to time.Duration) bool {
-	state := check.getNetwork(from-moveDeadline, to, check.restartGrace)
-	return slices.ContainsFunc(check.Links[rack].listNodes(), func(node int) bool {
-		return check.Options.isPartial(node, vni) && !state.killed.contains(node) && state.joined[node]&allReflectors != allReflectors
-	})
+// mayLackLookup reports whether ingress cannot know the destination of a unicast flow at at: it imports the tenant segment
+// on demand, has had no reflector within failoverDeadline, and its process has not delivered the flow before (docs/large-segments.md).
+func (check *checker) mayLackLookup(ingress, flowIndex int, at time.Duration) bool {
+	flow, state := check.Flows[flowIndex], check.getNetwork(at-failoverDeadline, at+failoverDeadline, check.restartGrace)
+	if flow.IsBroadcast || !check.Options.isPartial(ingress, check.VMs[flow.Source].VNI) || check.getRacks(ingress)&flow.Racks != 0 ||
+		!state.running.contains(ingress) || state.joined[ingress] != 0 {
+		return false
+	}
+	startedAt := time.Duration(0)
+	for _, fault := range check.Faults {
+		if fault.Action == actionKill && fault.From.contains(ingress) && fault.Start < at {
+			startedAt = max(startedAt, fault.End)
+		}
+	}
+	return !slices.ContainsFunc(check.ingressDeliveries[[2]int{flowIndex, ingress}], func(sentAt time.Duration) bool { return sentAt > startedAt && sentAt < at })
 }
 
 // checkARP checks that each ARP frame gives an IP its true MAC, and that without a fault each request is answered within moveDeadline.

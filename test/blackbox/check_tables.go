@@ -336,17 +336,18 @@ func (check *tableChecker) checkDurability(sample *Sample, vmIndex int) {
 		})
 	}
 	isDropped, isOverdue := wasHeld && held.lastPID == sample.PID, isAcknowledgedBy(sample.Start-moveDeadline)
-	isDeadlineWaived := check.isDeadlineWaived(sample.Start)
+	// A process that already served at the acknowledgement and never had the row has only missed a deadline.
+	mustHaveRecovered := wasHeld || isAcknowledgedBy(check.servingSince[sample.Node]-moveDeadline)
+	isDue := isAcknowledgedBy(sample.Start) && (sample.Start > check.convergedAt || check.getNetwork(sample.Start-time.Second, sample.End, check.restartGrace).isFaultFree)
 	switch lostAt := check.everyCopyLostAt[vmIndex]; {
 	case !wasHeld && !isOverdue, vm.Role == roleDetached && sample.End > creation.Start+check.Options.AddressTimeout && check.hasTimeoutTombstone(sample, vmIndex, held, creation.Start):
 	case sample.Start < check.convergedAt && check.hasTimeoutTombstone(sample, vmIndex, held, creation.Start) && check.mayRowHaveTimedOut(vm, sample.End):
 		check.counts["exempt_address_read_after_timeout"]++
 	case lostAt > creation.Start && held.lastPID != sample.PID && (vm.Role == roleDetached || sample.Start < min(check.convergedAt, lostAt+promisedRestartGrace)):
 		check.counts["exempt_address_read_after_loss_of_every_copy"]++
-	case isDropped,
-		isAcknowledgedBy(sample.Start) && (sample.Start > check.convergedAt || !isDeadlineWaived && check.getNetwork(sample.Start-time.Second, sample.End, check.restartGrace).isFaultFree),
-		// A process that already served at the acknowledgement and never had the row misses only a deadline, which late_moves checks.
-		(wasHeld || isAcknowledgedBy(check.servingSince[sample.Node]-moveDeadline)) && hasCopy():
+	case isDue && !mustHaveRecovered && check.isDeadlineWaived(sample.Start):
+		check.reportViolation(violationKey{"late_moves", sample.Node, vmIndex, creationIndex}, sample.Start, "lacks an acknowledged address, %s", vm.describeHistory(sample.End))
+	case isDropped, isDue, mustHaveRecovered && hasCopy():
 		check.reportViolation(violationKey{"lost_addresses", sample.Node, vmIndex, sample.PID}, sample.Start, "has %+v, static_count=%d was_held=%t restarted=%t, %s",
 			held.Entry, sample.StaticCount, wasHeld, held.lastPID != sample.PID, vm.describeHistory(sample.End))
 	default:

@@ -27,7 +27,31 @@ func (check *checker) isReadByGuest(vm, device int, sentAt time.Duration) bool {
 	return last.Device != device || check.findMigration(vm, sentAt+failoverDeadline) != last
 }
 
-// checkMigrations checks H8: without a fault, each unicast frame for a migrant reaches a device that its guest reads.
+// hasFaultOnPath reports whether a recent fault has hit a node that the frame for a migrant depends on, or a path between two of them:
+// the racks of the sender and of the migrant, their switches, and the reflectors of those. A killed reflector counts only if the others do not join those switches.
+func (check *checker) hasFaultOnPath(frame Frame) bool {
+	from, to, migrant := frame.At-faultAftermath, frame.At+time.Second, &check.VMs[frame.Target]
+	nodes := makeSet(check.VMs[frame.Source].Locations[0].Rack)
+	for _, location := range migrant.Locations[migrant.findLocation(frame.At-time.Second):min(migrant.findLocation(to)+2, len(migrant.Locations))] {
+		nodes |= makeSet(location.Rack)
+	}
+	for _, rack := range nodes.listNodes() {
+		nodes |= check.Links[rack]
+	}
+	for _, node := range (nodes & allSwitches).listNodes() {
+		if nodes |= getSessionPeers(node); nodes&allSwitches&^check.getNetwork(from, to, check.restartGrace).joined[node] != 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(check.Faults, func(fault Fault) bool {
+		if fault.Action == actionKill {
+			fault.From, fault.End = fault.From&^allReflectors, fault.End+fault.getGrace(check.restartGrace)
+		}
+		return fault.Start <= to && fault.End > from && fault.From&nodes != 0 && (fault.Action != actionImpair || fault.To&nodes != 0)
+	})
+}
+
+// checkMigrations checks H8: without a fault on its path, each unicast frame for a migrant reaches a device that its guest reads.
 func (check *checker) checkMigrations() {
 	isReceived := map[int]bool{}
 	for _, receipt := range check.Receipts {
@@ -40,7 +64,7 @@ func (check *checker) checkMigrations() {
 	for id, frame := range check.Frames {
 		switch {
 		case frame.Target < 0 || check.VMs[frame.Target].Role != roleMigrant:
-		case !check.getNetwork(frame.At-faultAftermath, frame.At+time.Second, check.restartGrace).isFaultFree:
+		case check.hasFaultOnPath(frame):
 			check.counts["exempt_migrant_frame_during_fault"]++
 		case isReceived[id]:
 			check.counts["migrant_frames_received"]++
@@ -68,7 +92,7 @@ func (check *checker) checkStates() {
 		vm := &check.VMs[read.VM]
 		stay, current := vm.Locations[read.Location], vm.Locations[vm.findLocation(read.End)]
 		state := check.getNetwork(read.End-stateDeadline, read.End, check.restartGrace)
-		isWrong := false
+		counter, isWrong := "wrong_states", false
 		switch check.counts["state_reads_expecting_"+read.Expected]++; {
 		case read.IsFinal:
 			isWrong = read.State != read.Expected
@@ -77,14 +101,21 @@ func (check *checker) checkStates() {
 		case read.State == read.Expected:
 		case read.State != "pending" && read.State != "durable":
 			isWrong = true
-		case read.Expected == "durable" && !state.isFaultFree, state.joined[read.Rack]&state.joined[current.Rack] == 0, check.isDeadlineWaived(read.Start):
+		case read.Expected == "durable" && !state.isFaultFree, state.joined[read.Rack]&state.joined[current.Rack] == 0:
 			check.counts["exempt_state_read_during_fault"]++
 		default:
-			isWrong = true
+			counter, isWrong = "late_states", true
 		}
 		if isWrong {
-			check.reportViolation(violationKey{"wrong_states", read.Rack, read.VM, read.Location}, read.End, "%+v, %s", read, vm.describeHistory(read.End))
+			check.reportViolation(violationKey{counter, read.Rack, read.VM, read.Location}, read.End, "%+v, %s", read, vm.describeHistory(read.End))
 		}
+	}
+}
+
+// checkStorageFailures reports each call that has failed with storage_failed. No fault touches a rack's disk, so a write has timed out.
+func (check *checker) checkStorageFailures() {
+	for index, failure := range check.StorageFailures {
+		check.reportViolation(violationKey{"late_calls", failure.Rack, index, 0}, failure.At, "%s", failure.Message)
 	}
 }
 

@@ -14,16 +14,16 @@ import (
 
 // Options holds the flags that define a run.
 type Options struct {
-	Binary, OutputDirectory, FaultKinds                 string
-	Seed                                                int64
-	StaticCount, MaxOverlap, MigrantCount               int
-	HasTLS, HasClockOffsets                             bool
-	HasRouting, HasLookups, HasSealing, HasWatchers     bool
-	IgnoresDeadlines, IsNegativeControl                 bool
-	OverloadDuration                                    time.Duration
-	MoveRate                                            float64
-	Duration, SiteRoundTrip                             time.Duration
-	AddressTimeout, TombstoneRetention, SegmentHoldDown time.Duration
+	Binary, OutputDirectory, FaultKinds                  string
+	Seed                                                 int64
+	StaticCount, MaxOverlap, MigrantCount                int
+	HasTLS, HasClockOffsets                              bool
+	HasRouting, HasLookups, HasSealing, HasWatchers      bool
+	IgnoresDeadlines, IsHostSaturated, IsNegativeControl bool
+	OverloadDuration                                     time.Duration
+	MoveRate                                             float64
+	Duration, SiteRoundTrip                              time.Duration
+	AddressTimeout, TombstoneRetention, SegmentHoldDown  time.Duration
 }
 
 func (options Options) getLargeRackSize() int { return min(options.StaticCount, maxLargeRackSize) }
@@ -58,7 +58,8 @@ func main() {
 	flag.BoolVar(&options.HasSealing, "sealing", false, "require sealed datagrams, search the underlay for cleartext and replay datagrams; implies --tls, and hides the hops")
 	flag.BoolVar(&options.HasWatchers, "watch", false, "record three runs of evpn watch --list")
 	flag.DurationVar(&options.OverloadDuration, "overload", 0, "create and move further VMs without a pause for this long")
-	flag.BoolVar(&options.IgnoresDeadlines, "no-deadlines", false, "for a loaded host: only count missed deadlines, and wait up to 2 minutes for convergence")
+	flag.BoolVar(&options.IgnoresDeadlines, "no-deadlines", false, "for a loaded host: only count missed deadlines, and end as soon as the fabric has converged")
+	flag.BoolVar(&options.IsHostSaturated, "saturated-host", false, "with --no-deadlines: wait 2 minutes longer for convergence, and only print migrant_duplicates, a known issue of such hosts")
 	flag.BoolVar(&options.IsNegativeControl, "negative-control", false, "configure neither sealing nor declared IPs, so that the checks of --sealing and --routing fail")
 	recordPath := flag.String("check", "", "check this record.gob instead of running a fabric")
 	restartGrace := flag.Duration("restart-grace", promisedRestartGrace, "time for which a restarted node is exempt from deadlines")
@@ -100,7 +101,7 @@ func main() {
 	result := checkRecord(loadRecord(*recordPath), *restartGrace)
 	result.printReport(*exampleCount)
 	for key := range result.violations {
-		isPassed = isPassed && !slices.Contains(strings.Split(*fatalCounters, ","), key.counter)
+		isPassed = isPassed && (options.IsHostSaturated && key.counter == "migrant_duplicates" || !slices.Contains(strings.Split(*fatalCounters, ","), key.counter))
 	}
 	if !isPassed {
 		os.Exit(1)

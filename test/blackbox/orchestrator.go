@@ -26,6 +26,8 @@ func (run *harness) tryRack(rack int, path string, request object, response any)
 			return isRetry, err
 		} else if getElapsed() > deadline {
 			requireSuccess(err)
+		} else if errors.Is(err, errStorageFailed) {
+			appendLocked(run, &run.record.StorageFailures, StorageFailure{getElapsed(), rack, err.Error()})
 		}
 		time.Sleep(rackRetryInterval)
 	}

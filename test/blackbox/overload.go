@@ -9,7 +9,7 @@ import (
 
 const (
 	overloadVNI, overloadVMCount, overloadWorkerCount = 95, 4096, 1024
-	// overloadRecoveryTime is the time after the overload in which no deadline applies. It ends before the final checks.
+	// overloadRecoveryTime is the time after the overload in which no deadline applies. The final checks do not wait for its end.
 	overloadRecoveryTime, overloadReadInterval = 15 * time.Second, 200 * time.Millisecond
 )
 

@@ -119,7 +119,7 @@ func (node *process) replaceDisk(disk string) {
 	requireSuccess(os.Rename(node.getPath("replaced"), node.getPath("old")))
 }
 
-var errRefused = errors.New("the request was refused")
+var errRefused, errStorageFailed = errors.New("the request was refused"), errors.New("the store has failed")
 
 type object = map[string]any
 
@@ -130,8 +130,9 @@ func (node *process) callAdmin(path string, request object, response any) error 
 	}
 	defer reply.Body.Close()
 	body, err := io.ReadAll(reply.Body)
-	// A stalled disk fails a call without a change, so the caller repeats it.
-	if reply.StatusCode == http.StatusUnprocessableEntity && reply.Header.Get("Evpn-Error-Code") != "storage_failed" {
+	if reply.Header.Get("Evpn-Error-Code") == "storage_failed" {
+		err = errStorageFailed
+	} else if reply.StatusCode == http.StatusUnprocessableEntity {
 		err = errRefused
 	}
 	if err != nil || reply.StatusCode != http.StatusOK {

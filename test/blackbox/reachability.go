@@ -31,9 +31,6 @@ func (fault *Fault) getGrace(restartGrace time.Duration) time.Duration {
 
 func getConvergenceDeadline(record *Record, loadEnd time.Duration) time.Duration {
 	deadline := loadEnd + convergenceDeadline
-	if options := record.Options; options.OverloadDuration > 0 {
-		deadline = max(deadline, loadEnd-options.Duration+options.getOverloadOffset()+options.OverloadDuration+overloadRecoveryTime)
-	}
 	for _, fault := range record.Faults {
 		if deadline = max(deadline, fault.End+convergenceDeadline); fault.Action == actionKill {
 			deadline = max(deadline, fault.End+promisedRestartGrace)

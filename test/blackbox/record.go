@@ -25,6 +25,7 @@ type Record struct {
 	StateReads                     []StateRead
 	Migrations                     []Migration
 	Lookups                        []Lookup
+	StorageFailures                []StorageFailure
 	PacketFlows                    []PacketFlow
 	Packets                        []Packet // the index is the packet ID
 	PacketReceipts                 []PacketReceipt
@@ -87,6 +88,13 @@ type StateRead struct {
 	Start, End         time.Duration
 	State, Expected    string
 	IsFinal            bool
+}
+
+// StorageFailure is a call of Rack that has failed with the error code storage_failed.
+type StorageFailure struct {
+	At      time.Duration
+	Rack    int
+	Message string
 }
 
 // Migration is one prepared migration. Its guest reads Device no more after StoppedAt.

@@ -124,11 +124,14 @@ func (run *harness) readFinalAnswers() {
 	}
 }
 
-// waitUntilConverged repeats the final reads until they pass the final checks, or until a timeout.
+// waitUntilConverged repeats the final reads until they pass the final checks, or have started after the deadline of convergence.
 func (run *harness) waitUntilConverged() {
-	const timeout = 2 * time.Minute
 	record := run.record
-	for deadline, readCount := getElapsed()+timeout, len(record.StateReads); ; time.Sleep(time.Second) {
+	deadline := getFinalAgingDeadline(record, record.LoadEnd)
+	if record.Options.IsHostSaturated {
+		deadline += 2 * time.Minute
+	}
+	for readCount := len(record.StateReads); ; time.Sleep(time.Second) {
 		record.FinalReadStart, record.StateReads, record.Lookups = getElapsed(), record.StateReads[:readCount], nil
 		for node := range firstRack {
 			run.recordTables(node, true)
@@ -142,7 +145,7 @@ func (run *harness) waitUntilConverged() {
 		for key, found := range checkRecord(&snapshot, promisedRestartGrace).violations {
 			isConverged = isConverged && found.last < record.FinalReadStart && key.counter != "final_mismatches" && key.counter != "watch_mismatches" && key.counter != "wrong_lookups"
 		}
-		if isConverged || getElapsed() > deadline {
+		if isConverged || record.FinalReadStart > deadline {
 			return
 		}
 	}

@@ -19,7 +19,7 @@ func runSelfTest(recordPath string) (isPassed bool) {
 	isPassed = true
 	corruptions := listOptionalCorruptions(record)
 	if len(corruptions) == 0 {
-		corruptions = listCorruptions(record)
+		corruptions = append(listCorruptions(record), listVMCorruptions(record)...)
 	}
 	for _, test := range corruptions {
 		*record = *loadRecord(recordPath)
@@ -101,26 +101,58 @@ func listCorruptions(record *Record) []corruption {
 		{"isolated_advertisements", "route from a cut-off rack", func() { addFault(record.Links[largeRack], allReflectors); moveVM(); setRow(0, time.Second, largeRack) }},
 		{"isolated_drops", "cut-off switch removes a row", func() { addFault(makeSet(8), allReflectors); setRow(8, time.Second, 0) }},
 		{"isolated_drops", "cut-off switch drops frames", func() { addFault(makeSet(last.From), allReflectors); dropFlow(1, time.Second); record.Samples = nil }},
+		{"isolated_drops", "cut-off switch drops frames while deadlines are waived", func() {
+			addFault(makeSet(last.From), allReflectors)
+			dropFlow(1, time.Second)
+			record.Samples, record.Options.IgnoresDeadlines, record.FinalReadStart = nil, true, record.End
+		}},
+		{"lost_addresses", "restarted reflector lacks a row of which no copy is read, while deadlines are waived", func() {
+			record.Samples = slices.DeleteFunc(record.Samples, func(sample Sample) bool { return sample.Node != 0 })
+			for index := range record.Samples {
+				if sample := &record.Samples[index]; sample.Start > at {
+					sample.PID++
+				}
+			}
+			setRow(0, 0, 0)
+			setRow(0, 400*time.Millisecond, originalRack)
+			record.Options.IgnoresDeadlines, record.FinalReadStart = true, record.End
+		}},
 		{"tenant_leaks", "guest of another VNI gets a frame", func() {
 			record.Receipts = append(record.Receipts, Receipt{frameID, record.Flows[len(record.Flows)-1].Source, 0, false, at})
 		}},
-		{"migration_losses", "migrant misses a frame", func() {
-			index := slices.IndexFunc(record.Receipts, func(receipt Receipt) bool {
-				return record.VMs[receipt.VM].Role == roleMigrant && record.Frames[receipt.Frame].Target >= 0 && receipt.Frame > frameID
-			})
-			record.Receipts = slices.Delete(record.Receipts, index, index+1)
-		}},
-		{"wrong_states", "VM is pending at the end", func() { record.StateReads[len(record.StateReads)-1].State = "pending" }},
 		{"wrong_states", "VM is durable in a cut-off rack", func() {
 			addFault(record.Links[largeRack], allReflectors)
 			moveVM()
 			record.StateReads = []StateRead{{1, 1, largeRack, at + time.Second, at + 2*time.Second, "durable", "durable", false}}
 		}},
-		{"late_deletions", "deleted managed VM stays", func() { record.VMs[2].Locations = append(record.VMs[2].Locations, Location{0, at, at, 0}) }},
-		{"late_deletions", "deleted unmanaged VM stays", func() { record.VMs[1].Locations = append(record.VMs[1].Locations, Location{0, at, at, 0}) }},
 		{"early_timeouts", "live VM times out", func() { findSample(8, 0).Changes = append(findSample(8, 0).Changes, Entry{VM: 1, WithdrawnAt: 2}) }},
-		{"wrong_lookups", "locate has the opposite exit code", func() { record.Lookups[0].ExitCode ^= 1 }},
 		{"final_mismatches", "wrong row", func() { setRow(0, finalOffset, largeRack) }},
 		{"final_mismatches", "missing next hop", func() { findSample(8, finalOffset).NextHops[largeRack] = 0 }},
+	}
+}
+
+// listVMCorruptions is listCorruptions for migrations, calls and deleted VMs.
+func listVMCorruptions(record *Record) []corruption {
+	at, originalRack := record.LoadStart+3*time.Second, record.VMs[1].Locations[0].Rack
+	dropMigrantFrame := func() {
+		index := slices.IndexFunc(record.Receipts, func(receipt Receipt) bool {
+			return record.VMs[receipt.VM].Role == roleMigrant && record.Frames[receipt.Frame].Target >= 0 && record.Frames[receipt.Frame].At > at+time.Second
+		})
+		record.Receipts = slices.Delete(record.Receipts, index, index+1)
+	}
+	return []corruption{
+		{"migration_losses", "migrant misses a frame", dropMigrantFrame},
+		{"migration_losses", "migrant misses a frame while one reflector is killed", func() {
+			record.Faults = []Fault{{Action: actionKill, From: makeSet(0), Start: at, End: record.LoadEnd}}
+			dropMigrantFrame()
+		}},
+		{"wrong_states", "VM is pending at the end", func() { record.StateReads[len(record.StateReads)-1].State = "pending" }},
+		{"late_states", "VM is pending after 3 s", func() {
+			record.StateReads = []StateRead{{1, 0, originalRack, at, at + stateDeadline, "pending", "durable", false}}
+		}},
+		{"wrong_lookups", "locate has the opposite exit code", func() { record.Lookups[0].ExitCode ^= 1 }},
+		{"late_calls", "a call fails with storage_failed", func() { record.StorageFailures = []StorageFailure{{at, originalRack, "storage_failed"}} }},
+		{"late_deletions", "deleted managed VM stays", func() { record.VMs[2].Locations = append(record.VMs[2].Locations, Location{0, at, at, 0}) }},
+		{"late_deletions", "deleted unmanaged VM stays", func() { record.VMs[1].Locations = append(record.VMs[1].Locations, Location{0, at, at, 0}) }},
 	}
 }

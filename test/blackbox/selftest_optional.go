@@ -70,7 +70,20 @@ func listLookupCorruptions(record *Record) []corruption {
 	formerRack := migrant.Locations[slices.IndexFunc(migrant.Locations, func(location Location) bool {
 		return location.Rack != migrant.Locations[len(migrant.Locations)-1].Rack
 	})].Rack
-	return []corruption{
+	// stopFlow kills reflectors, and then makes an ingress that imports on demand drop one of its flows for 1 s.
+	stopFlow := func(getKilledReflectors func(ingress int) NodeSet) {
+		at := record.LoadStart + 4*time.Second
+		first := record.Hops[slices.IndexFunc(record.Hops, func(hop Hop) bool {
+			flow := record.Frames[hop.Frame].Flow
+			return hop.At > at && hop.From >= firstRack && flow >= 0 && !record.Flows[flow].IsBroadcast && record.Options.isPartial(hop.To, hop.VNI)
+		})]
+		record.Faults = []Fault{{Action: actionKill, From: getKilledReflectors(first.To), Start: at - time.Second, End: record.LoadEnd}}
+		record.Hops = slices.DeleteFunc(record.Hops, func(hop Hop) bool {
+			return record.Frames[hop.Frame].Flow == record.Frames[first.Frame].Flow && hop.From < firstRack && hop.At > at && hop.At < at+time.Second
+		})
+		record.Samples, record.Overload.Start = nil, record.End // Otherwise an overload waives the deadlines.
+	}
+	corruptions := []corruption{
 		{"wrong_lookups", "a miss is answered as absent", func() { addQuery(append(onDemandSwitch, 8)[0], firstVNI, 1, 0) }},
 		{"wrong_lookups", "an unused address has a rack", func() { addQuery(7, lookupVNI, unusedNumber+1, lookupStaticRack) }},
 		{"late_moves", "a lookup gives a former rack", func() { addQuery(7, lookupVNI, migrant.Number, formerRack) }},
@@ -79,6 +92,12 @@ func listLookupCorruptions(record *Record) []corruption {
 		}},
 		{"packet_losses", "no ARP request is answered", func() { record.ARPReceipts = nil }},
 	}
+	if record.Options.HasSealing {
+		return corruptions // The record has no hops.
+	}
+	return append(corruptions,
+		corruption{"late_failovers", "a flow on demand stops while one reflector is killed", func() { stopFlow(func(int) NodeSet { return makeSet(0) }) }},
+		corruption{"isolated_drops", "a cut-off switch drops a flow on demand that it has delivered", func() { stopFlow(getSessionPeers) }})
 }
 
 func listWatchCorruptions(record *Record) []corruption {
