@@ -56,6 +56,6 @@ At 88ae86c8, from seed 920000000. [The manual](../docs/guarantees.md#known-viola
 
 - The checker's `announcement_delayed_by_fault` accepts a fault anywhere, and `TestCachedFlowToDeadRackStartsSearch` allows 1 s.
 - The mutant `store-lacks-changes-of-the-rack` survives `TestLifecycleModel`, and now names a unit test.
-- Four scripts make their conflict of networks by reloading a reflector with an empty mesh, and not by a restore.
+- Three scripts of `recovery` reload a reflector with an empty mesh, to have two sides that decide at once. Those of `networks` use a restore.
 
 [A later entry](checks-that-can-fail.md) has the repairs of CI's own checks.

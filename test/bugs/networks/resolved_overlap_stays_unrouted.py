@@ -4,12 +4,12 @@
 Cause: the removal of subnet 103 does not raise the version of subnet 102. SubnetState.Replaces takes a state with an equal version
 only from a switch with a complete mesh, so the rack keeps "not routed", and rack.admitFrame drops every frame of the gateway.
 
---control stops no reflector.
+A late restore causes the overlap. --control stops no reflector.
 """
 import time
 
 from harness.fabric import run_scenario
-from harness.quorum import override_quorum
+from harness.rival_backup import record_rival_calls, restore_rival_calls
 from harness.routing import create_network, start_guest
 from harness.system import require_condition, wait_until
 
@@ -22,14 +22,12 @@ def check_product(fabric, is_control):
     fabric.build_configs({1: [1], 2: [2]}, reflector_count=3)
     fabric.start_nodes()
     create_network(fabric, "blue", 5001, {101: "10.0.1.1/24"})
-    client, server = start_guest(fabric, 11, 1, 101, "10.0.1.11"), start_guest(fabric, 12, 2, 102, "10.0.2.12")
-    fabric.set_drop_rules(["ip saddr 127.0.0.3 ip daddr != 127.0.0.3", "ip daddr 127.0.0.3 ip saddr != 127.0.0.3"])
     fabric.api_timeout = 25
-    time.sleep(2)
+    with record_rival_calls(fabric):
+        fabric.call_api("reflector-1", "networks/add-subnet", {"network": "blue", "vni": 103, "gateways": ["10.0.2.1/24"]})
+    client, server = start_guest(fabric, 11, 1, 101, "10.0.1.11"), start_guest(fabric, 12, 2, 102, "10.0.2.12")
     fabric.call_api("reflector-1", "networks/add-subnet", {"network": "blue", "vni": 102, "gateways": ["10.0.2.1/24"]})
-    with override_quorum(fabric, "reflector-3"):
-        fabric.call_api("reflector-3", "networks/add-subnet", {"network": "blue", "vni": 103, "gateways": ["10.0.2.1/24"]})
-    fabric.set_drop_rules([])
+    restore_rival_calls(fabric, "reflector-3")
     require_condition(lambda: all(count_conflicts(fabric, name) == 2 for name in ("reflector-1", "switch-1", "switch-2")), "the conflict is listed", 20)
     time.sleep(5)
     if not is_control:
