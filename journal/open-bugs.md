@@ -27,8 +27,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |
 | Moves of an unmanaged VM are misordered | | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | [A former owner's announcement arrives late](bugs/delayed-announcement-of-former-owner.md) | `delayed-announcement-of-former-owner` | |
-| [A declared IP stays with its former owner](bugs/declared-ip-stays-with-former-owner.md) | `forwarding/claimant_takes_ip_of_ips` | |
-| A silent move of a declared IP | `forwarding/silent_move_of_declared_ip_gets_former_owner` | [the fix ends the answers from the table](silent-ip-moves.md#declared-ips) |
+| A silent move of a declared IP | `forwarding/silent_move_of_declared_ip_gets_former_owner` | [a right first answer excludes an answer from the table](silent-ip-moves.md#declared-ips) |
 | Wrong answers in dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
 | [A copy follows its original](bugs/copy-revisits-switch.md) | `TestKnownReversionOfCopyToThePathOfItsOriginal` in `internal/edge` | |

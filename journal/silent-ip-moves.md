@@ -66,8 +66,8 @@ The copy follows the probe in the same frame, so a switch of 0.3 ignores it. `ar
 **Cost:** such a request takes a round trip to the owner, and gets no answer while the owner is paused.
 
 **Remains:** a declared IP is answered from the table, which H16 promises. At the ingress, an owner that has just removed it and one that has not give the same history.
-An address stores no rank, so its IP counts as declared until the first request has it verified. An undeclared one then gets a binding.
-Binding each at once would close that gap, and add a record for every DHCP guest that nobody contacts.
+An address stores no rank, so its IP counts as declared unless it has a binding. In 0.4 an undeclared one got that only at the first request, whose answer could therefore be wrong.
+It now gets one at its first ARP packet or answer to a probe (`silent_move_of_first_ip_gets_former_owner`: 0 of 6 runs passed, now 10 of 10). That costs a binding of 69 bytes for each guest without `--ip` that nobody contacts.
 
 A late restore adds no binding. That gives no wrong answer and loses nothing irreplaceable: an unbound IP is flooded, and the reply binds it.
 
@@ -81,4 +81,6 @@ A late restore adds no binding. That gives no wrong answer and loses nothing irr
 | The ingress holds the request, probes the owner itself, and then answers from the table | not built: the same round trip for every request, and state besides. The probe's answer takes no relay, so it would need a timeout that answers unverified |
 | **Direct the request if another record has the IP** | covers every move that the table could know of |
 
-A right first answer needs a round trip to the owner, so it excludes an answer from the table. That promise was kept.
+**Proof.** In one history the declared owner is stopped and keeps its IP. In another it has removed the IP, and a silent guest has added it. Every node gets the same input in both until a probe reaches the second guest.
+H16 requires the declared MAC in the first (`TestSwitchesAnswerForEveryDeclaredIPOfHost`), and a right answer excludes it in the second. So an answer must wait for a broadcast search, and is then none from the table.
+H16 is a released promise, and was kept. Directing every request was built a second time for 0.5, and undone for that reason.

@@ -240,7 +240,8 @@ func TestDuplicateIPsAreLoggedOncePerInterval(t *testing.T) {
 		probe, _ := packet.DecodeARP(frame)
 		return packet.AppendARPReply(nil, &probe, localMAC)
 	})
-	if count := strings.Count(log.String(), "duplicate IP address"); count != 1 || len(f.reflector.Bindings) != 0 {
-		t.Errorf("logged %d duplicates after %d reclaims, expected 1 after 0", count, len(f.reflector.Bindings))
+	reclaims := slices.DeleteFunc(f.reflector.Bindings, func(binding fabric.Binding) bool { return binding.IP == localAddress.IP.ToIP() })
+	if count := strings.Count(log.String(), "duplicate IP address"); count != 1 || len(reclaims) != 0 {
+		t.Errorf("logged %d duplicates after %d reclaims, expected 1 after 0", count, len(reclaims))
 	}
 }

@@ -213,3 +213,54 @@ func TestAnswerToGatewayTakesNoIPFromOwnerThatAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalOfBindingLosesToConcurrentAnnouncement(t *testing.T) {
+	for name, ownerRecords := range map[string][]fabric.Binding{
+		"refresh after a migration": newDeclaration(serviceIPv4.ToIP(), localMAC, remoteRack, 3).Records,
+		"higher rank":               newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 3).Records,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newConvergedFixture(t)
+			f.send(&wire.Bindings{Records: ownerRecords})
+			f.echoBindings()
+			announced := newDeclaration(serviceIPv4.ToIP(), remoteMAC, remoteRack, fabric.Sequence(f.edge.device.Clock.Read(f.Now))).Records[0]
+			f.runServiceGuest(f.edge.device.Config.AddressTimeout/3, true)
+			if renewed := f.getServiceBinding(); renewed.Rack != localRack || renewed.Rank != fabric.RankDeclared || !announced.Supersedes(&renewed) {
+				t.Errorf("the binding is %+v, expected a declaration in rack %d that %+v supersedes", renewed, localRack, announced)
+			}
+		})
+	}
+}
+
+func TestAnnouncementSchedulesItsProbe(t *testing.T) {
+	const maxDelay = 40 * time.Millisecond
+	for _, deferralDuration := range []time.Duration{0, 2 * time.Second} {
+		f := newConvergedFixture(t)
+		f.send(newRemoteOwner(fabric.RankDeclared, 0))
+		if deferralDuration > 0 {
+			f.receiveGuestFrame(packet.Packet{IsDeclared: true, Frame: packet.AppendARPRequest(nil, localMAC, serviceIPv4, serviceIPv4+1)})
+			f.RunFor(deferralDuration)
+		}
+		f.receiveGuestFrame(packet.Packet{IsDeclared: true, Frame: packet.AppendGratuitousARP(nil, localMAC, serviceIPv4)})
+		announcedAt, probeCount := f.Now, f.edge.device.Counters.Probes
+		for deadline := f.edge.Advance(f.Now); f.edge.device.Counters.Probes == probeCount && f.Now.Sub(announcedAt) <= maxDelay; deadline = f.edge.Advance(f.Now) {
+			f.Now = deadline
+		}
+		if delay := f.Now.Sub(announcedAt); delay > maxDelay {
+			t.Errorf("after a deferral of %v no deadline within %v of the announcement sent a probe", deferralDuration, delay)
+		}
+	}
+}
+
+func TestUsedRouteIPGetsBindingUnlessItIsDeclared(t *testing.T) {
+	for _, isDeclared := range []bool{false, true} {
+		f, owner := newConvergedFixture(t), newAddressUpdate(localMAC, serviceIPv4, 5)
+		owner.Records[0].Rack = localRack
+		f.send(owner)
+		f.echoBindings()
+		f.receiveGuestFrame(packet.Packet{IsDeclared: isDeclared, Frame: packet.AppendARPRequest(nil, localMAC, serviceIPv4, serviceIPv4+1)})
+		if f.runServiceGuest(time.Second, isDeclared); (f.getServiceBinding().MAC == localMAC) == isDeclared {
+			t.Errorf("isDeclared=%t: the binding is %+v", isDeclared, f.getServiceBinding())
+		}
+	}
+}

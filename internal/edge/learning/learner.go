@@ -62,7 +62,7 @@ func (learner *Learner) Advance(now fabric.Instant) fabric.Instant {
 	deadline := min(learner.aging.advanceAging(now), learner.runTasks(now), learner.neighborCache.announceOwnerChanges(now))
 	learner.neighborCache.advanceBindings(now)
 	learner.advertiseStaticSegments(now)
-	return deadline
+	return min(deadline, learner.neighborCache.getScanDeadline())
 }
 
 // CountTasks returns the number of addresses that are being probed or advertised.

@@ -16,8 +16,8 @@ import (
 const (
 	// One tenant segment gets at most half of the tasks, and of each scan.
 	maxBindingTasks = 1 << 16
-	// The tasks are scanned at most every bindingScanInterval, on wake-ups that happen anyway, and at
-	// most taskBudget of them run in one scan.
+	// The tasks are scanned at most every bindingScanInterval, and at most taskBudget of them run in one scan.
+	// Only a round of a claim or of a verification that waits for its probes causes a wake-up.
 	bindingScanInterval = 10 * time.Millisecond
 	// A claim is probed at doubling intervals for ClaimLifetime, which outlasts duplicate address detection.
 	ClaimLifetime = 5 * time.Second
@@ -102,6 +102,8 @@ type NeighborCache struct {
 	tasks  []*bindingTask
 	byMAC  map[localKey][]*bindingTask
 	scanAt fabric.Instant
+	// hasPendingProbe makes scanAt a deadline. Announcements take effect in the order of their probes.
+	hasPendingProbe bool
 	// echoLink is nil unless a task of the last scan awaits an echo. Its reply, which is of echoRequestedAt or later, brings the next scan forward.
 	echoLink        *links.Link
 	echoRequestedAt fabric.Instant
@@ -200,6 +202,7 @@ func (neighborCache *NeighborCache) confirmBinding(now fabric.Instant, l *links.
 	if t.rank, t.basis = claim.rank, claim.basis; t.isDeferred() {
 		neighborCache.deferClaim(now, t)
 	}
+	neighborCache.hasPendingProbe = neighborCache.hasPendingProbe || !t.isDeferred()
 	return t
 }
 
@@ -227,6 +230,14 @@ func (neighborCache *NeighborCache) logDuplicate(now fabric.Instant, t *bindingT
 	neighborCache.Logger.Warn("duplicate IP address", "vni", t.VNI, "ip", t.ip, "mac", t.MAC, "other_mac", rival.MAC)
 }
 
+// getScanDeadline returns the next deadline of advanceBindings.
+func (neighborCache *NeighborCache) getScanDeadline() fabric.Instant {
+	if neighborCache.hasPendingProbe {
+		return neighborCache.scanAt
+	}
+	return fabric.Never
+}
+
 // advanceBindings runs the tasks that are due.
 func (neighborCache *NeighborCache) advanceBindings(now fabric.Instant) {
 	if neighborCache.hasBindings && now >= neighborCache.refreshAt {
@@ -236,7 +247,7 @@ func (neighborCache *NeighborCache) advanceBindings(now fabric.Instant) {
 	if len(neighborCache.tasks) == 0 || now < neighborCache.scanAt && !hasEchoReply {
 		return
 	}
-	neighborCache.scanAt, neighborCache.echoLink = now.Add(bindingScanInterval), nil
+	neighborCache.scanAt, neighborCache.echoLink, neighborCache.hasPendingProbe = now.Add(bindingScanInterval), nil, false
 	budget, spent := taskBudget, map[*tenants.Segment]int{}
 	// A task may start others, so they are removed afterwards.
 	for _, t := range neighborCache.tasks {
@@ -247,6 +258,7 @@ func (neighborCache *NeighborCache) advanceBindings(now fabric.Instant) {
 	}
 	neighborCache.tasks = slices.DeleteFunc(neighborCache.tasks, func(t *bindingTask) bool {
 		if !t.isFinished {
+			neighborCache.hasPendingProbe = neighborCache.hasPendingProbe || t.isNumbered && t.purpose != bindingRefresh
 			return false
 		}
 		t.segment.BindingTaskCount--
@@ -420,11 +432,12 @@ func (neighborCache *NeighborCache) receiveBindingReply(now fabric.Instant, l *l
 		return t.ip == ip && !t.isFinished && (t.isCurrentProbe(probe) || t.isVerificationProbe(probe))
 	})
 	if index < 0 {
+		neighborCache.bindUndeclaredIP(now, l, p, ip)
 		return
 	}
 	t := neighborCache.byMAC[key][index]
 	t.rank = t.getAnswerRank(p.IsDeclared)
-	claim := fabric.Binding{BindingKey: fabric.BindingKey{VNI: p.VNI, IP: ip}, MAC: t.MAC, Sequence: t.sequence, Rack: l.Rack, IsRouter: nd.IsRouter, Rank: t.rank}
+	claim := fabric.Binding{BindingKey: fabric.BindingKey{VNI: p.VNI, IP: ip}, MAC: t.MAC, Sequence: t.getClaimSequence(), Rack: l.Rack, IsRouter: nd.IsRouter, Rank: t.rank}
 	current, isKnown := t.segment.Bindings.Get(ip)
 	isBound := current.MAC == t.MAC && !current.IsWithdrawn()
 	isFull := !isBound && neighborCache.isAtBindingLimit(t)
@@ -457,7 +470,7 @@ func (neighborCache *NeighborCache) receiveBindingReply(now fabric.Instant, l *l
 		claim.WithdrawnAt = neighborCache.Clock.Read(now).Seconds()
 	}
 	if t.advertised == 0 {
-		t.advertised = t.sequence
+		t.advertised = claim.Sequence
 	} else if !isKnown {
 		// The reflectors may be at their limit of bindings. They still admit this tombstone, and then a record that replaces it.
 		neighborCache.withdrawRival(now, l, t.segment, t.getClaim())

@@ -67,6 +67,16 @@ func (claim ipClaim) join(other ipClaim) ipClaim {
 	return claim
 }
 
+// getClaimSequence returns the number of the binding that an answer to t gives. An ordinary answer of the present owner takes
+// the lowest number that replaces every record of its IP, so that it cannot supersede an announcement that is on its way.
+func (t *bindingTask) getClaimSequence() fabric.Sequence {
+	owner := t.segment.FindIPOwner(t.ip)
+	if isBound := owner.Binding.MAC == t.MAC && !owner.Binding.IsWithdrawn(); t.basis != basisOrdinary || !isBound && (owner.MAC != t.MAC || !owner.IsUndisputed) {
+		return t.sequence
+	}
+	return min(t.sequence, max(owner.Binding.Sequence+1, fabric.Sequence(owner.Route.GetClaimTime())))
+}
+
 // findPrevailingOwner returns the owner that keeps the IP of claim, a claim in the rack of l, while it answers. Its MAC is zero if there is none.
 func (neighborCache *NeighborCache) findPrevailingOwner(l *links.Link, tenant *tenants.Segment, claim ipClaim) fabric.Binding {
 	owner, isBound := tenant.Bindings.Get(claim.ip)
@@ -103,7 +113,7 @@ func (neighborCache *NeighborCache) deferClaim(now fabric.Instant, t *bindingTas
 		t.sequence, t.isNumbered, t.dueAt = 0, false, now.Add(getProbeTimeout(t.round))
 		t.round++
 	case wasDeferred:
-		t.round = 0
+		t.round, t.dueAt = 0, now
 	}
 	return t.isDeferred()
 }

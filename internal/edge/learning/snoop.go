@@ -65,10 +65,26 @@ func (learner *Learner) SnoopFrame(now fabric.Instant, l *links.Link, tenant *te
 			}
 		}
 	}
+	if t == nil && p.IsFromPort && asserted.MAC == claim.mac && asserted.Kind != packet.ClaimByDetection {
+		neighborCache.bindUndeclaredIP(now, l, p, claim.ip)
+	}
 	if neighborCache.withholdFrame(now, t, &owner, claim, p) {
 		return FrameWithheld
 	}
 	return finding
+}
+
+// bindUndeclaredIP follows p, whose source has used ip. If that is undeclared, and is the IP of its address or is about
+// to be, the other switches would take it for declared, and answer requests from the table. So it gets a binding with its rank.
+func (neighborCache *NeighborCache) bindUndeclaredIP(now fabric.Instant, l *links.Link, p *packet.Packet, ip fabric.IP) {
+	tenant, mac := neighborCache.tenants.Find(p.VNI), packet.GetSource(p.Frame)
+	if p.IsDeclared || ip.ToIPv4() == 0 || tenant == nil {
+		return
+	}
+	claim, _ := neighborCache.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
+	if owner := tenant.FindIPOwner(ip); claim == nil && owner.Binding.MAC == 0 && !owner.HasRival(mac) {
+		neighborCache.confirmBinding(now, l, tenant, ipClaim{mac: mac, ip: ip})
+	}
 }
 
 // needsBinding reports whether the address of the sender of p cannot express claim by itself.
