@@ -89,17 +89,29 @@ func (host *Host) ResumeHandover(now fabric.Instant, handover Handover) {
 		rack.holdover.Add(handover.ExportedAt, exported.FabricTime)
 		host.bridge.resumeQueuedFrames(rack, exported.Ports)
 		for _, saved := range exported.Links {
-			index := slices.IndexFunc(rack.links, func(candidate link) bool { return candidate.peer == saved.Peer && candidate.number == saved.Number })
+			index := slices.IndexFunc(rack.links, func(candidate link) bool { return candidate.peer == saved.Peer })
 			if index < 0 {
 				continue
 			}
 			link := &rack.links[index]
+			host.restoreLinkNumber(rack, link, saved.Number)
 			link.token.epoch = saved.TokenEpoch
 			link.token.clock.Add(handover.ExportedAt, saved.TokenTime)
 			link.heardAt, link.hasRestarted, link.peerDiscriminator = now, true, saved.Session.RemoteDiscriminator
 			host.lag.applyTransition(now, rack, link, link.session.Resume(now, saved.Session))
 		}
 	}
+}
+
+// restoreLinkNumber exchanges numbers with the link that has number. A start numbers the links in the order of its file, but a reload keeps their numbers.
+func (host *Host) restoreLinkNumber(rack *rack, target *link, number int) {
+	if target.number == number {
+		return
+	}
+	if index := slices.IndexFunc(rack.links, func(candidate link) bool { return candidate.number == number }); index >= 0 {
+		host.setLinkNumber(rack, &rack.links[index], target.number)
+	}
+	host.setLinkNumber(rack, target, number)
 }
 
 func (rack *rack) exportQueuedFrames(now fabric.Instant) (ports []portHandover) {

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/internal/codec/packet"
+	"bilvane.example/evpn/internal/config"
 )
 
 // handOver returns a fixture that has restored arrival, and has the queued frames of f.
@@ -31,5 +32,22 @@ func TestFramesForArrivingGuestOutlastPlannedRestart(t *testing.T) {
 	next.host.ReplacePort(testRack, getKey(vm), port)
 	if next.requireNoError(next.host.ActivateVM(next.Now, testRack, getKey(vm))); len(port.frames) != 1 {
 		t.Errorf("the guest got %d frames, expected 1", len(port.frames))
+	}
+}
+
+func TestLinksOutlastPlannedRestartInAnotherOrder(t *testing.T) {
+	f := newFixture(t, nil)
+	handover := f.host.ExportHandover(f.Now)
+	kept, added := handover.Racks[0].Links[1].Peer, config.Peer{RouterID: 99}
+	next := New(config.RackHost{
+		Process: config.Process{BFDInterval: config.DefaultBFDInterval}, Racks: []config.Rack{{ID: testRack, Switches: []config.Peer{kept, added}}},
+	}, f.GetEnvironment())
+	next.ResumeHandover(f.Now, handover)
+	links := next.racks[0].links
+	if !links[0].session.IsUp() || links[1].session.IsUp() {
+		t.Errorf("the kept link is %v and the added one %v, expected only the first to be up", links[0].session.GetState(), links[1].session.GetState())
+	}
+	if first, second := links[0].session.GetHandover(), links[1].session.GetHandover(); first.Discriminator == second.Discriminator {
+		t.Errorf("both links have the discriminator %v", first.Discriminator)
 	}
 }

@@ -67,7 +67,13 @@ func (host *Host) replaceLinks(now fabric.Instant, rack *rack, switches []config
 		for slices.ContainsFunc(rack.links, func(current link) bool { return current.number == number }) {
 			number++
 		}
-		session := bfd.NewSession(bfd.MakeRackDiscriminator(rack.id, number), host.lag.bfdInterval)
-		rack.links = append(rack.links, link{peer: peer, number: number, session: session, hasCarrier: true, lastArrivalOrder: rack.vms.arrivalCount})
+		added := link{peer: peer, hasCarrier: true, lastArrivalOrder: rack.vms.arrivalCount}
+		host.setLinkNumber(rack, &added, number)
+		rack.links = append(rack.links, added)
 	}
+}
+
+// setLinkNumber gives target, which has had no input, a BFD session with the discriminator of number.
+func (host *Host) setLinkNumber(rack *rack, target *link, number int) {
+	target.number, target.session = number, bfd.NewSession(bfd.MakeRackDiscriminator(rack.id, number), host.lag.bfdInterval)
 }
