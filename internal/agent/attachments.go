@@ -52,7 +52,7 @@ type heldFrame struct {
 func hasDevice(vm *api.VM) bool { return vm.TAP != "" || vm.Interface != "" }
 
 func getLocation(vm *api.VM) tap.Location {
-	return tap.Location{Name: cmp.Or(vm.TAP, vm.Interface), NamespacePath: vm.Namespace, IsInterface: vm.Interface != ""}
+	return tap.Location{Name: cmp.Or(vm.TAP, vm.Interface), NamespacePath: vm.Namespace, IsInterface: vm.Interface != "", LeavesQdisc: vm.EndsWithDevice}
 }
 
 // takeDevice needs the VM's lock, and an attachment whose device the loop no longer uses.

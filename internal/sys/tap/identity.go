@@ -28,6 +28,8 @@ type Location struct {
 	// IsInterface means that Name is the host's end of a guest's link: a TAP device that another process has open
 	// or will open, or one end of a veth pair. Otherwise it is a TAP device whose interface is the guest.
 	IsInterface bool
+	// LeavesQdisc means that a later plug-in may add the ingress qdisc of a veth, and fails if there is one.
+	LeavesQdisc bool
 }
 
 func (location Location) String() string {

@@ -30,9 +30,9 @@ var loadMarkerProgram = sync.OnceValues(func() (*ebpf.Program, error) {
 	}})
 })
 
-// visitMarkers calls visit for each program that any rack process has attached to the interface with index.
-// Like addMarker and removeMarkers, it runs in the network namespace.
-func visitMarkers(index int, visit func(program *ebpf.Program) error) error {
+// visitPrograms calls visit for each program with name that any rack process has attached to the interface with index.
+// Like the functions that add and remove one, it runs in the network namespace.
+func visitPrograms(index int, name string, visit func(program *ebpf.Program) error) error {
 	attached, err := link.QueryPrograms(link.QueryOptions{Target: index, Attach: ebpf.AttachTCXIngress})
 	if err != nil {
 		return err
@@ -40,7 +40,7 @@ func visitMarkers(index int, visit func(program *ebpf.Program) error) error {
 	for _, entry := range attached.Programs {
 		// A program that cannot be opened has just been detached, unless the process lacks CAP_SYS_ADMIN.
 		if program, openErr := ebpf.NewProgramFromID(entry.ID); openErr == nil {
-			if info, infoErr := program.Info(); infoErr == nil && info.Name == markerProgramName {
+			if info, infoErr := program.Info(); infoErr == nil && info.Name == name {
 				err = errors.Join(err, visit(program))
 			}
 			program.Close()
@@ -51,7 +51,7 @@ func visitMarkers(index int, visit func(program *ebpf.Program) error) error {
 
 func addMarker(index int) error {
 	hasMarker := false
-	if err := visitMarkers(index, func(*ebpf.Program) error { hasMarker = true; return nil }); err != nil || hasMarker {
+	if err := visitPrograms(index, markerProgramName, func(*ebpf.Program) error { hasMarker = true; return nil }); err != nil || hasMarker {
 		return err
 	}
 	program, err := loadMarkerProgram()
@@ -61,32 +61,38 @@ func addMarker(index int) error {
 	return link.RawAttachProgram(link.RawAttachProgramOptions{Target: index, Program: program, Attach: ebpf.AttachTCXIngress, Anchor: link.Head()})
 }
 
-func removeMarkers(index int) error {
-	return visitMarkers(index, func(program *ebpf.Program) error {
+func removePrograms(index int, name string) error {
+	return visitPrograms(index, name, func(program *ebpf.Program) error {
 		return link.RawDetachProgram(link.RawDetachProgramOptions{Target: index, Program: program, Attach: ebpf.AttachTCXIngress})
 	})
 }
 
-// changeMarker calls addMarker or removeMarkers for the device's interface. That fails only without tcx or CAP_SYS_ADMIN, or if the interface is gone.
-func (device *Device) changeMarker(change func(index int) error) {
-	_, _ = openInNamespace(device.namespaceReference, func() (struct{}, error) {
+func removeAllPrograms(index int) error {
+	return errors.Join(removePrograms(index, redirectorProgramName), removePrograms(index, markerProgramName))
+}
+
+// changeInterface calls change in the network namespace, with the index of the device's interface.
+func (device *Device) changeInterface(change func(index int) error) error {
+	_, err := openInNamespace(device.namespaceReference, func() (struct{}, error) {
 		if current, err := readIdentity(device.Identity.Index); err != nil || current != device.Identity {
 			return struct{}{}, ErrOtherDevice
 		}
 		return struct{}{}, change(device.Identity.Index)
 	})
+	return err
 }
 
 // markFrames adds the program once per Open or Reopen.
 func (device *Device) markFrames() {
 	if !device.redirection.isMarked {
-		device.changeMarker(addMarker)
+		// It fails only without tcx or CAP_SYS_ADMIN, or if the interface is gone.
+		_ = device.changeInterface(addMarker)
 		device.redirection.isMarked = true
 	}
 }
 
 // returnToHost gives the host the frames of the device's interface.
 func (device *Device) returnToHost() {
-	device.changeMarker(removeMarkers)
+	_ = device.changeInterface(removeAllPrograms) // It fails as in markFrames.
 	device.redirection.remove()
 }

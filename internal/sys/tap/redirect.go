@@ -37,6 +37,7 @@ type redirection struct {
 	// formerGroup is its device group then, or the default if that was redirectedGroup.
 	formerGroup int
 	isMarked    bool
+	redirector  redirectorState
 }
 
 func getOwnName(guestIndex int) string { return fmt.Sprint(ownNamePrefix, guestIndex) }
@@ -83,7 +84,7 @@ func removeFormerRedirection(identity Identity) error {
 		return err
 	}
 	former.remove()
-	_ = removeMarkers(identity.Index) // It fails on a kernel without tcx.
+	_ = removeAllPrograms(identity.Index) // It fails on a kernel without tcx.
 	return former.handle.LinkSetUp(newLink(identity.Index))
 }
 
@@ -162,7 +163,7 @@ func (device *Device) connectLinks(guest netlink.Link) error {
 		return fmt.Errorf("set up %s: %w", device.name, err)
 	}
 	device.markFrames()
-	if err := device.redirection.repairLinks(guest, own); err != nil || guest.Attrs().Flags&net.FlagUp != 0 {
+	if err := device.repairLinks(guest, own); err != nil || guest.Attrs().Flags&net.FlagUp != 0 {
 		return err
 	}
 	return handle.LinkSetUp(guest)
@@ -178,8 +179,9 @@ func (device *Device) prepareLastClose() {
 	}
 }
 
-// repair adds what is missing of the redirection. It returns an error if either interface has been deleted.
-func (redirection *redirection) repair() error {
+// repairRedirection adds what is missing of the redirection. It returns an error if either interface has been deleted.
+func (device *Device) repairRedirection() error {
+	redirection := device.redirection
 	handle := redirection.handle
 	guest, err := handle.LinkByIndex(redirection.guestIndex)
 	if errors.As(err, &netlink.LinkNotFoundError{}) {
@@ -191,12 +193,13 @@ func (redirection *redirection) repair() error {
 	if err != nil {
 		return fmt.Errorf("find %s: %w", getOwnName(redirection.guestIndex), err)
 	}
-	return redirection.repairLinks(guest, own)
+	return device.repairLinks(guest, own)
 }
 
-func (redirection *redirection) repairLinks(guest, own netlink.Link) error {
+func (device *Device) repairLinks(guest, own netlink.Link) error {
+	redirection := device.redirection
 	handle, firewallErr := redirection.handle, redirection.firewall.repairRulesIfDue()
-	if err := errors.Join(redirectInput(handle, own, redirection.guestIndex, firewallErr), redirectInput(handle, guest, redirection.ownIndex, firewallErr)); err != nil {
+	if err := errors.Join(redirectInput(handle, own, redirection.guestIndex, firewallErr), device.redirectGuest(guest, firewallErr)); err != nil {
 		return err
 	}
 	if own.Attrs().Flags&net.FlagUp == 0 {
@@ -207,13 +210,21 @@ func (redirection *redirection) repairLinks(guest, own netlink.Link) error {
 	return nil
 }
 
+func joinRedirectedGroup(handle *netlink.Handle, member netlink.Link) error {
+	if member.Attrs().Group == redirectedGroup {
+		return nil
+	}
+	if err := handle.LinkSetGroup(member, redirectedGroup); err != nil {
+		return fmt.Errorf("set the group of %s: %w", member.Attrs().Name, err)
+	}
+	return nil
+}
+
 // redirectInput needs netfilter, whose repair has returned firewallErr, only behind another program's tc filter.
 func redirectInput(handle *netlink.Handle, from netlink.Link, toIndex int, firewallErr error) error {
 	attributes := from.Attrs()
-	if attributes.Group != redirectedGroup {
-		if err := handle.LinkSetGroup(from, redirectedGroup); err != nil {
-			return fmt.Errorf("set the group of %s: %w", attributes.Name, err)
-		}
+	if err := joinRedirectedGroup(handle, from); err != nil {
+		return err
 	}
 	hasOtherFilter, err := redirectByFilter(handle, attributes.Index, toIndex)
 	if err != nil {

@@ -147,11 +147,11 @@ func (device *Device) Verify() error {
 		return err
 	}
 	if device.redirection != nil {
-		if device.markFrames(); device.redirection.repair() == nil {
+		if device.markFrames(); device.repairRedirection() == nil {
 			return nil
 		}
 		// The first attempt may have timed out while the process was paused, or raced another program's change.
-		return device.redirection.repair()
+		return device.repairRedirection()
 	}
 	return unix.IoctlIfreq(device.Descriptor, unix.TUNGETIFF, new(unix.Ifreq))
 }
