@@ -12,7 +12,7 @@ Rack processes do not talk to each other. So the source has two kinds of evidenc
 | option | result |
 |---|---|
 | Repeat the return until the device is free | Rejected by reasoning. The device is also free after the destination has run the VM and deleted it, so this revives deleted VMs, an hour later too |
-| The destination marks the device, as with an alias | Not built. It needs no fabric, and is exact in a partition, but changes a device that the user owns, and does nothing for a VM without one |
+| The destination marks the device, as with an alias | Added later, for a detach only. It needs no fabric, and is exact in a partition, but changes a device that the user owns, and does nothing for a VM without one |
 | End the migration as soon as the table has the destination | Rejected. A destination can announce and then crash or refuse, and the caller's abort must still work then |
 | **Ask the table before each attempt** | Chosen |
 
@@ -33,7 +33,8 @@ The field is an addition, so each earlier record opens unchanged.
 
 ## What remains
 
-- A partition may hide the destination's announcement. [The device](bugs/detach-at-cut-off-destination-is-undone.md) then shows a detach there, except for a `--tap` VM within 4 s of `begin` or of the source's start, and one without a device. The source takes those back. A detach in both racks is final.
+- A partition may hide the destination's announcement. [The device](bugs/detach-at-cut-off-destination-is-undone.md) then shows a detach there, except for a VM without a device, and within 4 s of `begin` or of the source's start for a `--tap` device whose alias is its owner's. The source takes those back. A detach in both racks is final.
+  Without a device no fix exists: the source gets the same input whether the destination has attached and detached the VM, or was never called, and must take it back in the second case.
 - An unmanaged VM without a device still waits for a repetition or a detach. Nothing would make it yield to a late attach.
 - A destination that announces the VM and then removes it as refused leaves it to the caller's abort.
 

@@ -122,7 +122,7 @@ func (agent *Agent) BeginMigration(ctx context.Context, request api.DepartureReq
 	offer := snapshot.saved.getNextLocationEpoch()
 	offer.Rack = request.TargetRack
 	open := openMigration{Offer: &offer, OfferedAt: time.Now()}
-	open.IsInterfaceUp = offer.Interface != "" && !request.ShouldCloseDevice && !agent.isInterfaceDisabled(&snapshot.saved)
+	open.IsDeviceOffered = hasDevice(&offer) && !request.ShouldCloseDevice && !agent.isDeviceReleased(&snapshot.saved)
 	if err := agent.leaveRack(&snapshot, open, request.ShouldCloseDevice); err != nil {
 		return api.VM{}, err
 	}

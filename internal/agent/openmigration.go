@@ -33,8 +33,8 @@ type openMigration struct {
 	// Offer is the response of api.BeginMigration, and OfferedAt the time of the last such call.
 	Offer     *api.VM   `json:"offer,omitempty"`
 	OfferedAt time.Time `json:"offered_at,omitzero"`
-	// IsInterfaceUp means that the VM has left with an interface that was up. A detach at the destination sets that down.
-	IsInterfaceUp bool `json:"interface_up,omitempty"`
+	// IsDeviceOffered means that the VM has left with a device that was not released. A detach at the destination releases it.
+	IsDeviceOffered bool `json:"device_offered,omitempty"`
 	// WasDeviceTaken means that another process has had the device for longer than an attach that fails.
 	WasDeviceTaken bool `json:"device_taken,omitempty"`
 }
@@ -155,7 +155,7 @@ func (owner *migrationOwner) recordBusyDevice() (isFirst bool) {
 
 // hasDestinationHosted reports whether the device shows an attach that has succeeded, which a partition may hide from the table.
 func (owner *migrationOwner) hasDestinationHosted(last *savedVM) bool {
-	return owner.wasDeviceTaken() || owner.open.IsInterfaceUp && owner.isInterfaceDisabled(last)
+	return owner.wasDeviceTaken() || owner.open.IsDeviceOffered && owner.isDeviceReleased(last)
 }
 
 func (owner *migrationOwner) wasDeviceTaken() bool {
@@ -176,10 +176,10 @@ func (owner *migrationOwner) saveTakenDevice(snapshot *vmSnapshot) {
 	}))
 }
 
-// isInterfaceDisabled is false for a device that is gone.
-func (agent *Agent) isInterfaceDisabled(saved *savedVM) bool {
+// isDeviceReleased is false for a device that is gone.
+func (agent *Agent) isDeviceReleased(saved *savedVM) bool {
 	description, _ := agent.devices.Inspect(getLocation(&saved.VM))
-	return description.IsDisabled
+	return description.IsReleased
 }
 
 // returnVM keeps the VM's old number, so a destination that announces it later wins.

@@ -30,8 +30,8 @@ type Device struct {
 	receiveFrame func(frame []byte)
 	// reader is nil while the device is not watched. Close clears it outside the loop.
 	reader atomic.Pointer[driver.DeviceReader]
-	// isOpen needs the mutex of devices.
-	isOpen bool
+	// isOpen and isReleased need the mutex of devices.
+	isOpen, isReleased bool
 }
 
 // CreateDevice replaces any device with name.
@@ -50,7 +50,7 @@ func (devices *Devices) Inspect(location tap.Location) (tap.Description, error) 
 	devices.mutex.Lock()
 	defer devices.mutex.Unlock()
 	if device := devices.byName[location.Name]; device != nil {
-		return tap.Description{Identity: device.identity, MTU: mtu.DefaultGuestMTU}, nil
+		return tap.Description{Identity: device.identity, MTU: mtu.DefaultGuestMTU, IsReleased: device.isReleased}, nil
 	}
 	return tap.Description{}, errNoDevice
 }
@@ -73,7 +73,7 @@ func (devices *Devices) Open(location tap.Location, expected tap.Identity) (agen
 	case device.isOpen:
 		return nil, errors.New("the device is busy")
 	default:
-		device.isOpen = true
+		device.isOpen, device.isReleased = true, false
 		return device, nil
 	}
 }
@@ -142,7 +142,12 @@ func (device *Device) Close() {
 }
 
 // Release implements agent.Device.
-func (device *Device) Release(bool) { device.Close() }
+func (device *Device) Release(bool) {
+	device.devices.mutex.Lock()
+	device.isReleased = true
+	device.devices.mutex.Unlock()
+	device.Close()
+}
 
 // Revert implements agent.Device.
 func (device *Device) Revert() { device.Close() }

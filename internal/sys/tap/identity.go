@@ -56,6 +56,8 @@ type Description struct {
 	MTU int
 	// IsDown means that the interface is down, or has no carrier. IsDisabled means the former.
 	IsDown, IsDisabled bool
+	// IsReleased means that the device is as Release leaves it.
+	IsReleased bool
 }
 
 var readBootID = sync.OnceValues(func() (string, error) {
@@ -84,6 +86,7 @@ func inspectDevice(location Location) (description Description, err error) {
 	}
 	attributes := link.Attrs()
 	description.MTU, description.IsDown, description.IsDisabled = attributes.MTU, attributes.RawFlags&unix.IFF_LOWER_UP == 0, attributes.RawFlags&unix.IFF_UP == 0
+	description.IsReleased = location.IsInterface && description.IsDisabled || !location.IsInterface && attributes.Alias == releasedAlias
 	if !location.IsInterface && len(attributes.HardwareAddr) == macLength {
 		description.MAC = fabric.DecodeMAC(attributes.HardwareAddr)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/codec/packet"
@@ -86,12 +87,24 @@ func (device *Device) openTAP() error {
 	// The descriptor was attached by name, which may have changed its device since the first check.
 	err := device.checkIdentity()
 	if err == nil && !device.wasHandedOver {
-		err = removeFormerRedirection(device.Identity)
+		err = errors.Join(removeFormerRedirection(device.Identity), replaceAlias(device.Identity.Index, releasedAlias, ""))
 	}
 	if err != nil {
 		device.Close()
 	}
 	return err
+}
+
+// releasedAlias shows the source of a migration that the destination has detached a TAP device, whose flags are its guest's.
+const releasedAlias = "detached by evpn"
+
+// replaceAlias runs in the network namespace. It keeps any other alias than previous.
+func replaceAlias(index int, previous, next string) error {
+	current, err := netlink.LinkByIndex(index)
+	if err != nil || current.Attrs().Alias != previous {
+		return err
+	}
+	return netlink.LinkSetAlias(current, next)
 }
 
 // offloads lets the kernel pass a guest's TCP output unsplit, and without checksums.
@@ -173,6 +186,8 @@ func (device *Device) Close() {
 func (device *Device) Release(shouldReturnToHost bool) {
 	switch {
 	case device.redirection == nil:
+		// It fails if the device is gone.
+		_ = device.changeInterface(func(index int) error { return replaceAlias(index, "", releasedAlias) })
 	case shouldReturnToHost:
 		device.returnToHost()
 	default:
