@@ -47,8 +47,8 @@ unmanaged VM, so they did not change.
 ## Addresses of a removed VTEP
 
 Any reflector withdraws them, because the last gateway may be gone too. The first version failed with one reflector: attachments are not
-stored, so after its restart nothing marked the rack as a third party's. Switches now upload those attachments. A tenant segment that leaves `gateway.segments` is not cleaned
-up: during a rolling restart that adds one, a gateway with the old list would withdraw what one with the new list imports.
+stored, so after its restart nothing marked the rack as a third party's. Switches now upload those attachments. A tenant segment that leaves `gateway.segments` is
+[cleaned up at each start](bugs/removed-gateway-segment-keeps-addresses.md).
 
 ## The first answer
 

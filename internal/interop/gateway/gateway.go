@@ -102,6 +102,7 @@ func New(settings *config.Reflector, fabricTable Table, speakers Speakers, logge
 // NoteAddress reports that the record of key has changed or was deleted. previous is its old location, and location its new one.
 func (g *Gateway) NoteAddress(now fabric.Instant, key fabric.Key, previous, location fabric.RackID) {
 	if !g.segments.Contains(key.VNI) {
+		g.noteUnsharedAddress(now, key, previous, location)
 		return
 	}
 	g.exporter.addresses.add(key)
@@ -117,6 +118,18 @@ func (g *Gateway) NoteAddress(now fabric.Instant, key fabric.Key, previous, loca
 	// The records before the first Advance are from a disk or a copy.
 	if g.now != 0 {
 		g.noteEvidence(now, key, previous, location)
+	}
+}
+
+// noteUnsharedAddress has a third party's record withdrawn if it precedes the first Advance, because this start may have removed its
+// tenant segment. A later record is from a gateway that has that tenant segment, as during a rolling restart, and stays.
+func (g *Gateway) noteUnsharedAddress(now fabric.Instant, key fabric.Key, previous, location fabric.RackID) {
+	switch im := &g.importer; {
+	case g.now == 0 && im.racks[location] != nil:
+		im.keys.add(key)
+		im.scheduleCorrection(now, key)
+	case im.racks[previous] != nil:
+		im.keys.remove(key)
 	}
 }
 
