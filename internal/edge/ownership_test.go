@@ -264,3 +264,29 @@ func TestUsedRouteIPGetsBindingUnlessItIsDeclared(t *testing.T) {
 		}
 	}
 }
+
+func TestBindingsBeyondTheLimitOfTasksAge(t *testing.T) {
+	const macCount, ipCount = 520, 64
+	f := newConvergedFixture(t)
+	var lastIP fabric.IPv4
+	for number := range macCount {
+		owner, bindings := newAddressUpdate(otherMAC+fabric.MAC(number), serviceIPv4-1-fabric.IPv4(number), 5), &wire.Bindings{}
+		owner.Records[0].Rack = localRack
+		for index := range ipCount {
+			lastIP = serviceIPv4 + fabric.IPv4(number*ipCount+index)
+			bindings.Records = append(bindings.Records, newDeclaration(lastIP.ToIP(), owner.Records[0].MAC, localRack, 5).Records[0])
+		}
+		f.reflector.Send(owner)
+		f.reflector.Send(bindings)
+	}
+	isProbed := false
+	f.answerProbes(30*time.Second, func(frame []byte) []byte {
+		probe, _ := packet.DecodeARP(frame)
+		isProbed = isProbed || probe.TargetIP == lastIP
+		f.receiveGuestFrame(packet.Packet{IsDeclared: true, Frame: packet.AppendARPReply(nil, &probe, packet.GetDestination(frame))})
+		return nil
+	})
+	if !isProbed {
+		t.Errorf("the last of %d bindings was not probed in the first pass", macCount*ipCount)
+	}
+}

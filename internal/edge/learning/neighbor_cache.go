@@ -16,6 +16,8 @@ import (
 const (
 	// One tenant segment gets at most half of the tasks, and of each scan.
 	maxBindingTasks = 1 << 16
+	// maxRefreshTasks leaves the rest to claims and verifications.
+	maxRefreshTasks = maxBindingTasks * 3 / 4
 	// The tasks are scanned at most every bindingScanInterval, and at most taskBudget of them run in one scan.
 	// Only a round of a claim or of a verification that waits for its probes causes a wake-up.
 	bindingScanInterval = 10 * time.Millisecond
@@ -110,6 +112,8 @@ type NeighborCache struct {
 	hasBindings     bool
 	refreshAt       fabric.Instant
 	refreshStep     int
+	// unfinishedPasses continue after each scan.
+	unfinishedPasses []refreshPass
 	// nextDuplicateLogAt has an entry for each rack that has had a duplicate IP address.
 	nextDuplicateLogAt map[fabric.RackID]fabric.Instant
 	destinations       destinationChecks
@@ -267,28 +271,52 @@ func (neighborCache *NeighborCache) advanceBindings(now fabric.Instant) {
 		}
 		return true
 	})
+	passes := neighborCache.unfinishedPasses
+	neighborCache.unfinishedPasses = nil
+	for _, pass := range passes {
+		neighborCache.continuePass(now, pass)
+	}
 	if len(neighborCache.tasks) == 0 {
 		neighborCache.tasks, neighborCache.byMAC = nil, nil
 	}
 }
 
-// refreshBindings is one step of advanceAging for bindings. It covers Address.IP of their owners too,
-// because an answer at any IP keeps an address alive.
+// refreshPass is the index of the next binding of one tenant segment whose refresh is due.
+type refreshPass struct {
+	vni   fabric.VNI
+	index int
+}
+
+// refreshBindings is one step of advanceAging for bindings.
 func (neighborCache *NeighborCache) refreshBindings(now fabric.Instant) {
 	neighborCache.refreshAt, neighborCache.refreshStep = now.Add(neighborCache.Config.AddressTimeout/agingPasses/agingSteps), (neighborCache.refreshStep+1)%agingSteps
 	for _, tenant := range neighborCache.listBindingSegments() {
-		if !neighborCache.IsServing || int(tenant.VNI()%agingSteps) != neighborCache.refreshStep {
+		if int(tenant.VNI()%agingSteps) == neighborCache.refreshStep && !slices.ContainsFunc(neighborCache.unfinishedPasses, func(pass refreshPass) bool { return pass.vni == tenant.VNI() }) {
+			neighborCache.continuePass(now, refreshPass{vni: tenant.VNI()})
+		}
+	}
+}
+
+// continuePass starts the refreshes of pass, and adds it to unfinishedPasses at maxRefreshTasks. It covers Address.IP
+// of the owners too, because an answer at any IP keeps an address alive.
+func (neighborCache *NeighborCache) continuePass(now fabric.Instant, pass refreshPass) {
+	tenant := neighborCache.tenants.Find(pass.vni)
+	if tenant == nil || !neighborCache.IsServing {
+		return
+	}
+	for bindings := tenant.Bindings.List(); pass.index < len(bindings); pass.index++ {
+		if len(neighborCache.tasks)+int(tenant.BindingTaskCount) >= maxRefreshTasks {
+			neighborCache.unfinishedPasses = append(neighborCache.unfinishedPasses, pass)
+			return
+		}
+		binding := &bindings[pass.index]
+		owner, _ := tenant.Get(binding.MAC)
+		l := neighborCache.links.Find(owner.Location())
+		if l == nil || binding.IsWithdrawn() || !neighborCache.addresses.shouldProbe(l, binding.VNI) {
 			continue
 		}
-		for _, binding := range tenant.Bindings.List() {
-			owner, _ := tenant.Get(binding.MAC)
-			l := neighborCache.links.Find(owner.Location())
-			if l == nil || binding.IsWithdrawn() || !neighborCache.addresses.shouldProbe(l, binding.VNI) {
-				continue
-			}
-			for _, ip := range [...]fabric.IP{binding.IP, owner.IP.ToIP()} {
-				neighborCache.startRefresh(now, l, tenant, owner.MAC, ip)
-			}
+		for _, ip := range [...]fabric.IP{binding.IP, owner.IP.ToIP()} {
+			neighborCache.startRefresh(now, l, tenant, owner.MAC, ip)
 		}
 	}
 }
