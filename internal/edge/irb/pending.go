@@ -23,7 +23,7 @@ const (
 	candidateTimeout, waitingCandidateTimeout = 150 * time.Millisecond, 20 * time.Millisecond
 	// retryInterval bounds the scans of the searches.
 	retryInterval = 2 * time.Millisecond
-	// The limits of a network bound the probes that a scan of its subnets causes.
+	// The limits of a network bound the probes that a scan of its subnets causes. It also gets only as many as remain free.
 	maxSearches, maxSearchesPerNetwork = 4096, 256
 	maxFrames, maxFramesPerNetwork     = 4096, 1024
 	// maxFramesPerHost does not apply while the table of the tenant segment is on its way.
@@ -78,7 +78,7 @@ func (r *Router) searchHost(now fabric.Instant, network vrf.NetworkID, hop *next
 	if hop.kind == hopHost {
 		share = 2
 	}
-	if share*queue.usage[0].searchCount >= maxSearches || share*queue.usage[network].searchCount >= maxSearchesPerNetwork {
+	if share*queue.usage[network].searchCount >= min(maxSearchesPerNetwork, maxSearches-share*queue.usage[0].searchCount) {
 		return nil
 	}
 	if queue.byKey == nil {
@@ -110,7 +110,7 @@ func (r *Router) holdFrame(now fabric.Instant, q *request, hop *nextHop) {
 	}
 	queue, current := &r.pending, r.searchHost(now, q.network, hop)
 	if current == nil || current.isResolved && len(current.frames) >= maxFramesPerHost ||
-		queue.usage[0].frameCount >= maxFrames || queue.usage[current.network].frameCount >= maxFramesPerNetwork {
+		queue.usage[current.network].frameCount >= min(maxFramesPerNetwork, maxFrames-queue.usage[0].frameCount) {
 		r.dropFrame(now, q.frame, node.DropUnknownAddress)
 		return
 	}

@@ -14,8 +14,8 @@ import (
 const (
 	// pollInterval is how often a switch asks a rack that has not reported.
 	pollInterval = 500 * time.Millisecond
-	// maxPageRequests bounds the burst that answers one report.
-	maxPageRequests = 4
+	// One report starts the requests of up to maxPagesPerReport. maxPageRequests bounds their burst: each further one follows an answer.
+	maxPageRequests, maxPagesPerReport = 4, 32
 	// maxFeedLag is how long a record may take to reach a switch that exchanges changes with a complete mesh.
 	maxFeedLag = 5 * time.Second
 )
@@ -26,6 +26,8 @@ type rackExchange struct {
 	contradicted map[fabric.VNI]fabric.Sequence
 	// lost has an entry for each rack that has ever reported such a subnet.
 	lost map[fabric.RackID]lostSubnet
+	// nextPages holds the differing pages of each rack's last report that have not been requested yet.
+	nextPages map[fabric.RackID][]int
 	// hasReported holds the racks that have sent their digests since the last poll.
 	hasReported map[fabric.RackID]bool
 	pollAt      fabric.Instant
@@ -62,7 +64,9 @@ func (r *Router) ReceiveReport(now fabric.Instant, l *links.Link, p *packet.Pack
 		case vrf.SlotDigests:
 			answers = r.compareDigests(l, entry, answers)
 		case vrf.Slot:
-			records = r.compareSlot(now, l, entry, records)
+			if records = r.compareSlot(now, l, entry, records); (entry.Index+1)%vrf.SlotsPerPage == 0 {
+				answers = r.racks.requestPages(l.Rack, 1, answers)
+			}
 		}
 	}
 	if len(records) > 0 {
@@ -102,7 +106,7 @@ func (r *Router) withdrawOutdatedSubnet(l *links.Link, reported *vrf.SubnetState
 }
 
 func (r *Router) compareDigests(l *links.Link, reported vrf.SlotDigests, answers []vrf.LinkEntry) []vrf.LinkEntry {
-	own, requestCount := r.Networks.GetSlotDigests(l.Rack), 0
+	own := r.Networks.GetSlotDigests(l.Rack)
 	if r.racks.hasReported != nil {
 		r.racks.hasReported[l.Rack] = true
 	}
@@ -111,10 +115,29 @@ func (r *Router) compareDigests(l *links.Link, reported vrf.SlotDigests, answers
 		return answers
 	}
 	// A page that stays different, for a refused declaration, must not hide the others.
-	for offset, first := 0, r.Random.IntN(pageCount); offset < pageCount && requestCount < maxPageRequests; offset++ {
+	var pages []int
+	for offset, first := 0, r.Random.IntN(pageCount); offset < pageCount && len(pages) < maxPagesPerReport; offset++ {
 		if page := (first + offset) % pageCount; own.Get(page) != reported.Get(page) {
-			answers, requestCount = append(answers, vrf.PageRequest{Page: page}), requestCount+1
+			pages = append(pages, page)
 		}
+	}
+	if r.racks.nextPages == nil {
+		r.racks.nextPages = map[fabric.RackID][]int{}
+	}
+	r.racks.nextPages[l.Rack] = pages
+	return r.racks.requestPages(l.Rack, maxPageRequests, answers)
+}
+
+// requestPages appends the requests for up to pageCount of the next pages of rack.
+func (exchange *rackExchange) requestPages(rack fabric.RackID, pageCount int, answers []vrf.LinkEntry) []vrf.LinkEntry {
+	pages := exchange.nextPages[rack]
+	for ; len(pages) > 0 && pageCount > 0; pages, pageCount = pages[1:], pageCount-1 {
+		answers = append(answers, vrf.PageRequest{Page: pages[0]})
+	}
+	if len(pages) == 0 {
+		delete(exchange.nextPages, rack)
+	} else {
+		exchange.nextPages[rack] = pages
 	}
 	return answers
 }
