@@ -144,8 +144,11 @@ func (source *Inventory) buildNodes() []memberConfig {
 		member := members[len(nodes)]
 		host := &config.RackHost{
 			Process: source.buildProcess(member), TLS: source.buildTLS(member), DataDir: source.getDataDirectory(member), UnderlayMTU: source.UnderlayMTU,
-			IsInsecure:   source.IsInsecure && !member.Listen.IP.Addr().IsLoopback(),
 			RetiredRacks: slices.Concat(retiredRacks[entry.Listen.String()], retiredRacks[everyProcess]),
+		}
+		if source.IsInsecure && !member.Listen.IP.Addr().IsLoopback() {
+			// A rack process of 0.4 refuses IsInsecure, and reads this file until the last step of its upgrade.
+			host.Sealing.Mode = config.SealingOff
 		}
 		for rackIndex, current := range entry.Racks {
 			settings := config.Rack{ID: current.ID, VMs: current.VMs}
