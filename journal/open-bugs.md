@@ -98,7 +98,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 | [The upgrade in two halves interrupts an FRR border router](bugs/upgrade-interrupts-frr-border-router.md) | `clients/upgrade_interrupts_frr_border_router` | |
 | [`evpn restart` of a rack process loses third-party broadcasts](bugs/rack-restart-loses-third-party-broadcasts.md) | `gateway/rack_restart_loses_third_party_broadcasts` | |
-| [An inventory that PyYAML has written is refused after a retirement](bugs/inventory-refuses-yaml-timestamp.md) | `operator/inventory_refuses_yaml_timestamp` | |
 
 ## Remainders of fixes
 

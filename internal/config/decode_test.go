@@ -51,6 +51,24 @@ func TestDecodeAcceptsEquivalentSpellings(t *testing.T) {
 	}
 }
 
+func TestDecodeAcceptsEveryYAMLTimestamp(t *testing.T) {
+	expected := time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC)
+	for _, text := range []string{
+		"2027-01-09T00:00:00Z", `"2027-01-09t00:00:00Z"`, "2027-01-09 00:00:00+00:00", "2027-01-09 00:00:00", "2027-01-09",
+		"2027-01-09 00:00:00.000000000 Z", "2027-1-8 19:00:00 -5", "2027-01-09T5:30:00+05:30", "2027-01-09 01:00:00 +0100",
+	} {
+		var actual RetiredRack
+		if _, err := Decode("f.yaml", []byte("time: "+text), &actual); err != nil || actual.Time != expected {
+			t.Errorf("time %s is decoded as %v with error %v, expected %v", text, actual.Time, err, expected)
+		}
+	}
+	for _, text := range []string{"yesterday", "2027-02-30", "2027-01-09 24:00:00", "2027-01-09 00:00:00 CET"} {
+		if _, err := Decode("f.yaml", []byte("time: "+text), new(RetiredRack)); err == nil || !strings.HasPrefix(err.Error(), "f.yaml:1: time: invalid timestamp") {
+			t.Errorf("time %s returned %v, expected an invalid timestamp", text, err)
+		}
+	}
+}
+
 func TestDecodeErrorNamesFileLineAndKey(t *testing.T) {
 	for input, expected := range map[string]string{
 		"size: 1\nitem:\n  att: 1s":           "f.yaml:3: item.att: unknown key; expected one of: at, count",

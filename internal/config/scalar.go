@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding"
 	"fmt"
 	"math"
@@ -44,6 +45,8 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 	}
 	text := strings.TrimSpace(node.Value)
 	switch pointer := target.Addr().Interface().(type) {
+	case *time.Time:
+		return decodeTimestamp(text, pointer)
 	case encoding.TextUnmarshaler:
 		return pointer.UnmarshalText([]byte(text))
 	case *time.Duration:
@@ -68,6 +71,21 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 		return fmt.Errorf("unsupported field type %s", target.Type())
 	}
 	return nil
+}
+
+// timestampPattern matches the forms of yaml.org/type/timestamp.html. Its groups are the date, the time of day, and the sign, hours and minutes of the zone.
+var timestampPattern = regexp.MustCompile(`^(\d{4}-\d\d?-\d\d?)(?:(?:[Tt]|\s+)(\d\d?:\d\d:\d\d(?:\.\d+)?)\s*(?:[Zz]|([-+])(\d\d?)(?::?(\d\d))?)?)?$`)
+
+// decodeTimestamp takes a timestamp without a zone as UTC.
+func decodeTimestamp(text string, target *time.Time) error {
+	if groups := timestampPattern.FindStringSubmatch(text); groups != nil {
+		normalized := fmt.Sprintf("%s %s %s%02s%02s", groups[1], cmp.Or(groups[2], "00:00:00"), cmp.Or(groups[3], "+"), groups[4], groups[5])
+		if timestamp, err := time.Parse("2006-1-2 15:04:05 -0700", normalized); err == nil {
+			*target = timestamp.UTC()
+			return nil
+		}
+	}
+	return fmt.Errorf("invalid timestamp %q: expected a date and a time, such as 2027-01-10T18:00:00Z", text)
 }
 
 func decodeBoolean(text string, target reflect.Value) error {
