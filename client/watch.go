@@ -28,6 +28,7 @@ var (
 	errWatchIdle      = fmt.Errorf("no event within %v", watchIdleTimeout)
 	errMeshIncomplete = errors.New("it does not reach every other reflector, which may have further changes")
 	errQuarantined    = errors.New("it has quarantined a tenant segment, whose changes may be missing")
+	errCopyAhead      = errors.New("it lacks changes that this watch has had: it lags, or the fabric has lost them")
 )
 
 // WatchOptions configures Watch.
@@ -39,7 +40,7 @@ type WatchOptions struct {
 	// OnSynchronized, unless it is nil, is called whenever the handler has received the table of the reflector with index.
 	OnSynchronized func(index int)
 	// OnIncomplete, unless it is nil, is called with the cause when the table of the reflector with index may lack changes, and
-	// with nil when that ends. Watch looks for a better reflector meanwhile.
+	// with nil when that ends. Watch looks for a better reflector meanwhile, unless the table only lacks changes that the handler has received.
 	OnIncomplete func(index int, cause error)
 	// OnError, unless it is nil, is called with each failure from which Watch recovers. Watch returns an error that it returns.
 	OnError func(err error) error
@@ -156,7 +157,11 @@ func (w *watcher) applyProgress(event *api.WatchEvent) error {
 			w.options.OnSynchronized(w.index)
 		}
 	}
-	if cause := getIncompleteCause(event); !errors.Is(cause, w.incompleteCause) && w.options.OnIncomplete != nil {
+	cause := getIncompleteCause(event)
+	if cause == nil && w.table.isAhead() {
+		cause = errCopyAhead
+	}
+	if !errors.Is(cause, w.incompleteCause) && w.options.OnIncomplete != nil {
 		w.incompleteCause = cause
 		w.options.OnIncomplete(w.index, cause)
 	}

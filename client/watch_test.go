@@ -130,3 +130,37 @@ func TestWatchLeavesReflectorAtItsLimitOfStreams(t *testing.T) {
 		t.Errorf("the error is %v, expected the record of the other reflector after one refusal", err)
 	}
 }
+
+func TestWatchReportsThatItsCopyIsAheadOfTheReflector(t *testing.T) {
+	progress := api.WatchEvent{Kind: api.EventProgress, Cursor: "cursor"}
+	for name, listing := range map[string][]api.WatchEvent{"absent": nil, "older": {newEvent(api.EventRecord, 1, 1, 1)}} {
+		node, errFinished := startMockNode(t), errors.New("finished")
+		// The second stream is the refusal of a restarted reflector.
+		streams := [][]api.WatchEvent{{newEvent(api.EventRecord, 1, 2, 2), progress}, nil, append(listing, progress, newEvent(api.EventChange, 1, 2, 2), progress)}
+		var streamCount atomic.Int32
+		handleConstant(node, api.GetStatus, api.Status{Role: api.RoleReflector, IsServing: true}, nil)
+		node.HandleFunc(string(api.WatchAddresses), func(writer http.ResponseWriter, _ *http.Request) {
+			events := streams[min(int(streamCount.Add(1)), len(streams))-1]
+			if events == nil {
+				writer.Header().Set(api.ErrorCodeHeader, string(api.CodeCursorExpired))
+				writer.WriteHeader(http.StatusGone)
+			}
+			for _, event := range events {
+				_ = json.NewEncoder(writer).Encode(event) // The client may have finished.
+			}
+		})
+		var causes []error
+		err := Watch(t.Context(), []*Client{node.client}, WatchOptions{
+			OnIncomplete: func(_ int, cause error) { causes = append(causes, cause) },
+			OnError: func(error) error {
+				if int(streamCount.Load()) >= len(streams) {
+					return errFinished
+				}
+				return nil
+			},
+		}, func(api.AddressState) error { return nil })
+		if !errors.Is(err, errFinished) || !slices.Equal(causes, []error{errCopyAhead, nil}) {
+			t.Errorf("%s: the reports are %v with the error %v, expected one until the reflector has the record", name, causes, err)
+		}
+	}
+}

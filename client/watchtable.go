@@ -46,6 +46,24 @@ func (entry watchEntry) getState(key fabric.Key) api.AddressState {
 	}}
 }
 
+// matchesState reports whether entry has the location and the IP of state, which is nil for an absent address.
+func (entry watchEntry) matchesState(state *api.AddressState) bool {
+	if state == nil || state.IsWithdrawn {
+		return entry.isWithdrawn
+	}
+	return !entry.isWithdrawn && entry.rack == state.Rack && entry.ip == state.IP
+}
+
+// isAhead reports whether the copy has a location or an IP that the present reflector lacks.
+func (table *watchTable) isAhead() bool {
+	for key, state := range table.unconfirmed {
+		if !table.entries[key].matchesState(state) {
+			return true
+		}
+	}
+	return false
+}
+
 // beginListing precedes the events of a stream that lists the table. It can be silent until one has ended: a later one may have changes.
 func (table *watchTable) beginListing(isFirstSilent bool) {
 	table.isSilent = isFirstSilent && !table.hasListed
@@ -96,7 +114,7 @@ func (table *watchTable) replaceEntry(key fabric.Key, state *api.AddressState, i
 	}
 	isUnchanged := isListed && (table.isSilent || state.IsWithdrawn)
 	if isKnown {
-		isUnchanged = previous.isWithdrawn == state.IsWithdrawn && (state.IsWithdrawn || previous.rack == state.Rack && previous.ip == state.IP)
+		isUnchanged = previous.matchesState(state)
 	}
 	if isUnchanged {
 		return nil

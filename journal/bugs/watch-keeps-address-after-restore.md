@@ -7,4 +7,7 @@ A VM is created after a backup, and ends with its server. Every reflector and sw
 **Cause:** `watchTable.endListing` (`client/watchtable.go`) takes an absent record for a lag of the reflector, until the watermark passes its claim. By reading, that takes at least `tombstone_retention`, and has no bound while a reflector is absent.
 The stream does not say that the fabric has lost its table.
 
-**Not fixed.** **Test:** `core/watch_keeps_address_after_restore`, an expected failure.
+**Fix:** the watcher says `not synchronized` while its copy has a location or an IP that its reflector lacks (`TestWatchReportsThatItsCopyIsAheadOfTheReflector`).
+
+**Remains:** the withdrawal is still late, so `core/watch_keeps_address_after_restore` is an expected failure. Taking the state of a restarted reflector was not built: it would also withdraw, or move back, each running VM
+whose rack announces it later, and an orchestrator may act on that.
