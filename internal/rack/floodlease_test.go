@@ -36,3 +36,19 @@ func TestFloodLeaseHasOneHolderAtATime(t *testing.T) {
 	f.RunFor(packet.FloodLeaseDuration / 2)
 	expectGrant("the previous holder has returned", 0, false)
 }
+
+func TestFloodLeaseOutlastsPlannedRestart(t *testing.T) {
+	previous, next := newFixture(t, nil), newFixture(t, nil)
+	previous.RunFor(packet.FloodLeaseDuration)
+	previous.Deliver(previous.Links[1], packet.Packet{Kind: packet.KindFloodLease})
+	handover := previous.host.ExportHandover(previous.Now)
+	// The links of a fixture are up already.
+	handover.Racks[0].Links = nil
+	next.host.ResumeHandover(next.Now, handover)
+	for linkIndex, expectedCount := range []int{0, 1} {
+		next.Deliver(next.Links[linkIndex], packet.Packet{Kind: packet.KindFloodLease})
+		if outputs := next.TakeOutputs(); len(outputs) != expectedCount {
+			t.Errorf("link %d got %+v, expected %d grants", linkIndex, outputs, expectedCount)
+		}
+	}
+}

@@ -27,6 +27,8 @@ type RackHandover struct {
 	FabricTime fabric.Timestamp `json:"fabric_time"`
 	Links      []LinkHandover   `json:"links"`
 	Ports      []portHandover   `json:"ports,omitempty"`
+	// FloodLeaseHolder may renew its lease at once. Any other switch waits as after a crash.
+	FloodLeaseHolder fabric.RouterID `json:"flood_lease_holder,omitempty"`
 }
 
 // portHandover has the frames that wait in the process: those from a port above its egress rate, and those for a guest that has yet to arrive.
@@ -65,7 +67,7 @@ func (host *Host) ExportHandover(now fabric.Instant) Handover {
 	handover := Handover{ExportedAt: now}
 	for index := range host.racks {
 		rack := &host.racks[index]
-		exported := RackHandover{ID: rack.id, FabricTime: rack.holdover.Read(now), Ports: rack.exportQueuedFrames(now)}
+		exported := RackHandover{ID: rack.id, FabricTime: rack.holdover.Read(now), Ports: rack.exportQueuedFrames(now), FloodLeaseHolder: rack.floodLease.holder}
 		for linkIndex := range rack.links {
 			if link := &rack.links[linkIndex]; link.session.IsUp() {
 				exported.Links = append(exported.Links, LinkHandover{link.peer, link.number, link.session.GetHandover(), link.token.epoch, link.token.clock.Read(now)})
@@ -87,6 +89,7 @@ func (host *Host) ResumeHandover(now fabric.Instant, handover Handover) {
 			continue
 		}
 		rack.holdover.Add(handover.ExportedAt, exported.FabricTime)
+		rack.floodLease.holder = exported.FloodLeaseHolder
 		host.bridge.resumeQueuedFrames(rack, exported.Ports)
 		for _, saved := range exported.Links {
 			index := slices.IndexFunc(rack.links, func(candidate link) bool { return candidate.peer == saved.Peer })

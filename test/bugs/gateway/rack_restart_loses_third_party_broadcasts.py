@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """H23: 'evpn restart' of a rack process loses no frame.
 
-The broadcasts of a host behind FRR, such as its ARP requests and VRRP advertisements, are lost for about 200 ms. No link goes down.
+The broadcasts of a host behind FRR, such as its ARP requests and VRRP advertisements, must all arrive.
 
-Cause (read, not traced): rack.Handover lacks the flood lease, so the next process grants it anew, and its holder discards copies for 200 ms.
+The flood lease lapses in a restart of over 250 ms, and its holder then discards copies for 200 ms.
 --control restarts nothing.
 """
 import subprocess
