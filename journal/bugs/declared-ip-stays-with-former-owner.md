@@ -10,7 +10,7 @@
 The standby's reclaim is no announcement, so the primary kept the IP for good. The first refresh of that VNI is due 7 s after the first binding, which is when the script announces. CI kept no log, so that this was its failure is inferred.
 
 **A second cause** showed in a loop of failovers with pauses of up to 100 ms, in which 14 of 33 ended at the wrong guest. Binding tasks ran only on other wake-ups, so each step of a claim waited about 50 ms, each further frame restarted it,
-and a deferred claim kept its backoff of up to 800 ms. An announcement thus took its number up to 840 ms late, and superseded a later one.
+and a deferred claim kept its backoff of up to 800 ms. An announcement thus took its number up to 840 ms late, and superseded a later one. With the fix none of 33 does.
 
 **Fix:** an ordinary answer of the present owner takes the lowest number that replaces the records of its IP. A claim or verification that waits for its probes is a deadline of the loop, and the end of a deferral makes it due.
 
