@@ -12,7 +12,7 @@ A switch stored only its drains. Four scripts on real processes had that cause, 
 
 ## Design
 
-One file of 48-byte entries, which a child process appends to (`internal/sys/recordlog`). Nothing waits for it, and a damaged entry costs only itself.
+One file of 48-byte entries, which a child process appends to (`internal/sys/recordlog`). Nothing waits for it, and a damaged entry costs only itself and the tombstones of addresses before it.
 
 | entry | written | after a start |
 |---|---|---|
@@ -83,6 +83,7 @@ The first version broke several of [those](disk-rules.md), and two scripts showe
 | the only good copy is not overwritten | any read error blocked the rewrite for good | only if the start could not read the file either |
 | read is not synced | | a file with removals or marks is rewritten at the first verification |
 | damage is no shorter history | entries beyond 4 MiB of backlog were dropped, so a tombstone could outlast its successor | the next write also drops every tombstone |
+| the same | a damaged entry, or a write to a full disk, could hide the successor of a tombstone. A tester (a model) saw that by reading | a tombstone before any damage is dropped. A failed write extends the file by one byte, which needs no block, and reads as damage. A stalled or read-only disk takes no such mark |
 
 The first draft rewrote at the start. The watermark is unknown then, so a switch that restarts often never dropped an address; an existing test showed that.
 Writes through `io_uring` or AIO would need no process, but the kernel awaits those at an exit too.

@@ -16,7 +16,7 @@ const chunkSize = 512 * entrySize
 type compaction struct {
 	output    *bufio.Writer
 	watermark fabric.Timestamp
-	// dropsTombstones omits the withdrawn addresses of the following calls.
+	// dropsTombstones omits the withdrawn addresses that are added later, and so precede a gap. Their successors may be in it.
 	dropsTombstones bool
 	seen            map[fabric.Key]struct{}
 	// others holds the entries that are no addresses, last first.
@@ -35,7 +35,7 @@ func (c *compaction) addEntries(data []byte) {
 	for offset := len(data) - entrySize; offset >= 0; offset -= entrySize {
 		switch entry := data[offset:][:entrySize]; {
 		case !isIntact(entry):
-			c.damagedCount++
+			c.damagedCount, c.dropsTombstones = c.damagedCount+1, true
 		case entry[0] != kindAddress:
 			c.others = append(c.others, slices.Clone(entry))
 		default:
@@ -49,7 +49,9 @@ func (c *compaction) addEntries(data []byte) {
 
 // addFile is addEntries for the first size bytes of file. A part of an entry at their end counts as damaged.
 func (c *compaction) addFile(file io.ReaderAt, size int) error {
-	c.damagedCount += min(1, size%entrySize)
+	if size%entrySize != 0 {
+		c.damagedCount, c.dropsTombstones = c.damagedCount+1, true
+	}
 	buffer := make([]byte, chunkSize)
 	for end := size - size%entrySize; end > 0; end -= chunkSize {
 		chunk := buffer[:min(end, chunkSize)]

@@ -90,9 +90,19 @@ func (f *logFile) runOperation(request *operation) (answer result, err error) {
 	}
 	if err != nil {
 		// An open file would keep a failed file system from being unmounted.
-		f.closeFile()
+		if f.closeFile(); request.Kind != readOperation {
+			markIncomplete(request.Path)
+		}
 	}
 	return answer, err
+}
+
+// markIncomplete ends the file at path with a part of an entry, so that a start knows that entries are missing. That needs no free block.
+func markIncomplete(path string) {
+	if info, err := os.Stat(path); err == nil && info.Size()%entrySize == 0 {
+		// The caller reports the failure of the disk.
+		_ = os.Truncate(path, info.Size()+1)
+	}
 }
 
 func drawRewriteSize(size int) int { return growthFactor*size + minGrowth + rand.IntN(2*minGrowth) }

@@ -228,7 +228,7 @@ func (log *Log) writePending(verifiesFile bool) bool {
 		log.logger.Warn("rewriting the record log", "path", log.path, "cause", err)
 	}
 	if errors.Is(err, errChanged) || errors.Is(err, errRewriteDue) {
-		err = log.rewriteFile(batch, watermark, hasDroppedAddress)
+		err = log.rewriteFile(batch, watermark, hasDroppedAddress || errors.Is(err, errChanged))
 	}
 	if err != nil && !log.hasFailed {
 		log.logger.Warn("cannot write the record log", "error", err)

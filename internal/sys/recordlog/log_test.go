@@ -193,6 +193,22 @@ func TestDroppedAddressLeavesNoTombstone(t *testing.T) {
 	expectContents(t, path, device.LoggedRecords{Addresses: []fabric.Address{moved}})
 }
 
+func TestFailedWriteLeavesNoTombstoneForTheNextStart(t *testing.T) {
+	path, removal := filepath.Join(t.TempDir(), "records"), &vrf.Record{Key: vrf.GetNetworkKey(7), Sequence: 1}
+	tombstone, successor, moved := makeAddress(1, 1), makeAddress(1, 2), makeAddress(2, 1)
+	tombstone.Withdraw(1e12, false)
+	appendEntries(path, 0, []fabric.Address{tombstone, moved}, removal)
+	readOnlyFile, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	failing := logFile{file: readOnlyFile, rewriteSize: minGrowth}
+	if _, err := failing.runOperation(&operation{Kind: appendOperation, Path: path, Entries: appendAddress(nil, &successor)}); err == nil {
+		t.Fatal("the write to a read-only descriptor has succeeded")
+	}
+	expectContents(t, path, device.LoggedRecords{Addresses: []fabric.Address{moved}, Removals: []*vrf.Record{removal}})
+}
+
 func FuzzDecodeEntries(f *testing.F) {
 	data := appendNetworkRecord(nil, kindRemoval, &vrf.Record{Key: vrf.GetNetworkKey(7), Sequence: 1})
 	for _, address := range []fabric.Address{makeAddress(1, 3), makeAddress(2, 1), makeAddress(1, 2)} {
@@ -201,6 +217,14 @@ func FuzzDecodeEntries(f *testing.F) {
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected, _ := decodeEntries(data)
+		intactSuffix := data
+		for offset := 0; offset < len(data); offset += entrySize {
+			if end := min(offset+entrySize, len(data)); !isIntact(data[offset:end]) {
+				intactSuffix = data[end:]
+			}
+		}
+		suffix, _ := decodeEntries(intactSuffix)
+		expected.Addresses = slices.DeleteFunc(expected.Addresses, func(address fabric.Address) bool { return address.IsWithdrawn() && !slices.Contains(suffix.Addresses, address) })
 		var compacted bytes.Buffer
 		c := newCompaction(&compacted, math.MinInt64)
 		if err := errors.Join(c.addFile(bytes.NewReader(data), len(data)), c.finish()); err != nil {
