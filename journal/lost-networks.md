@@ -38,5 +38,7 @@ The cost: if the rack processes restart together with the loss of every table, t
 - A VM without a device has no port, so neither the lab nor the simulator exercises the recovery. I first deleted the checker's exemption for lost networks, and seed 47302028 with `--ip-reuse --routing --focus on_demand` failed. It is back, for kills that coincide.
 - After that hour, or with a conflict, the switch has the reason `subnet_lost` until the subnet is added again. It waits until the version is 5 s old, because a rack usually learns a new subnet before its second switch.
 - A rack process that has missed a removal revives the subnet if its switches have also lost [their logs](switch-record-log.md).
+  Two ways to narrow that were reasoned, and not built. A removal could await each rack with an address in the subnet, but would then fail for every dead rack.
+  Or a reflector could refuse a definition if another rack has heard the fabric later. That needs a wait for all racks, and fails if no other has.
 
 Cost: two link entries and one message.

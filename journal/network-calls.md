@@ -81,6 +81,14 @@ One run each of `evpn lab run`, when a batch still had 128 calls, with one refle
 
 With 256 calls in a batch, and no second relay of a record that went ahead of a vote, the bursts took 2.2 / 2.1 s with 2 reflectors, 3.2 / 2.2 s with 24 and 5.0 / 3.7 s with 48. The p99 of a move was 83, 199 and 523 ms.
 
+A later build on 3 cores, with 50 moves a second, two switches per reflector, and three bursts of 1,000 `create` at all reflectors:
+
+| reflectors | one call, median | bursts, s | p99 of a move without / with them | late moves | cores without / with them |
+|---|---|---|---|---|---|
+| 2 | 484 ms | 1.8, 1.8, 1.8 | not run / 77 ms | 0 | not run / 0.4 |
+| 24 | 386 ms | 2.1, 2.1, 2.4 | 83 / 131 ms | 0 | 1.0 / 1.3 |
+| 48 | 466 ms | 10.0, 8.6, 6.7 | 208 / 1,601 ms | 77 of 2,250 | 2.65 / 2.75, which is saturated |
+
 A call takes two round trips to the quorum and one to the nearest other site; the rest is the polling of its handler. With 24 and 48 the bursts saturate the 4 cores, in 0.4 too, because every reflector relays each record to every other.
 A profiled reflector of the 48 used 1.1 s of CPU in the whole 30 s, with 2,015 calls, so one with a machine of its own should delay no move. That was not measured.
 

@@ -10,4 +10,12 @@ A network has 1,024 subnets of 8 gateways. 512 callers replace the DNS server of
 **Fix.** 90007c19 plans a change without the sort. In 7 runs on two cores no session was then suspended, and `/healthz` took up to 252 ms.
 In two further runs it took 465 and 757 ms, which is not traced, and may include the wait behind the other callers. So the tester's script is not kept.
 
-**Tests:** those of `internal/core/vrf/overlaps_test.go`.
+Each call is also answered with its whole network, which the loop described again for each of a round's 256 calls. They now share one description. Six alternating runs on two cores, with the longest `/healthz` in ms:
+
+| before | 155, 157, 96, 171, 170, 113 |
+|---|---|
+| after | 75, 90, 103, 119, 111, 204 |
+
+The rest is probably the encoding of 1,024 responses, which is off the loop but on the same cores.
+
+**Tests:** those of `internal/core/vrf/overlaps_test.go`, and `vrf.TestDescriptionIsSharedUntilTheNextChange`.

@@ -22,12 +22,27 @@ func (table *Table) describeRival(vni fabric.VNI, key Key) string {
 	return table.describeClaim(vni, slices.Delete(claimants, own, own+1)[0])
 }
 
-// DescribeNetwork returns the zero value unless the network id is live.
+// networkDescription is a result of DescribeNetwork, which is valid at definitionVersion.
+type networkDescription struct {
+	id                NetworkID
+	definitionVersion uint64
+	network           api.Network
+}
+
+// DescribeNetwork returns the zero value unless the network id is live. The caller must not change the slices of the result:
+// each call of a round is answered with its whole network, so they share one.
 func (table *Table) DescribeNetwork(id NetworkID) api.Network {
 	network := table.GetNetwork(id)
 	if network == nil {
 		return api.Network{}
 	}
+	if last := table.described; last == nil || last.id != id || last.definitionVersion != table.definitionVersion {
+		table.described = &networkDescription{id, table.definitionVersion, table.buildDescription(id, network)}
+	}
+	return table.described.network
+}
+
+func (table *Table) buildDescription(id NetworkID, network *Network) api.Network {
 	info := api.Network{ID: id.String(), Name: network.Name, VNI: network.VNI, Subnets: []api.SubnetStatus{}, Conflict: table.describeRival(network.VNI, GetNetworkKey(id))}
 	for _, record := range table.ListSubnets(id) {
 		subnet, vni := record.Value.(*Subnet), fabric.VNI(record.Index)

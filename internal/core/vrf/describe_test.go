@@ -39,3 +39,14 @@ func TestRoutesOfIPSkipFaultsAndFilterPrecedesLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestDescriptionIsSharedUntilTheNextChange(t *testing.T) {
+	table := newNetworkTable()
+	for subnetCount := 1; subnetCount <= 2; subnetCount++ {
+		gateway := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(subnetCount), 1}), 24)
+		table.Merge(&Record{Key: GetSubnetKey(1, fabric.VNI(subnetCount)), Sequence: 1, Value: &Subnet{Gateways: []netip.Prefix{gateway}}})
+		if first, second := table.DescribeNetwork(1).Subnets, table.DescribeNetwork(1).Subnets; len(first) != subnetCount || &first[0] != &second[0] {
+			t.Errorf("got %+v and %+v, expected one slice of %d subnets", first, second, subnetCount)
+		}
+	}
+}

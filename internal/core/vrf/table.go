@@ -37,6 +37,8 @@ type Table struct {
 	pageDigests map[fabric.RackID]*SlotDigests
 	// routed caches FindSubnet, until the next change of a network or a subnet.
 	routed map[fabric.VNI]*RoutedSubnet
+	// described caches the last result of DescribeNetwork.
+	described *networkDescription
 	// conflicts is the set that countConflicts last found, and unreviewed holds the networks that have changed since.
 	conflicts  map[fabric.VNI]bool
 	unreviewed map[NetworkID]bool
