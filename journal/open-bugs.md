@@ -15,7 +15,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A restarted node skips the far side of a partition | | [a design limit](bugs/k08-recovery-skips-source-after-brief-heal.md): that side may be dead. Each saved scenario now passes |
-| An answer precedes the rack's announcement | `join-precedes-own-deletion`, `join-answer-read-late`, `denial-precedes-route-of-moved-address`, `recovery/answer_precedes_rack_without_link` | |
+| An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address`, `recovery/answer_precedes_rack_without_link` | |
 | A deleted address returns without evidence | `deleted-address-returns-without-evidence` | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A restarted switch withdraws a VM whose next attach it has missed | | [found by reading](bugs/record-log-withdraws-reattached-vm.md): it cannot tell that from a deletion |
@@ -107,7 +107,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 |---|---|
 | Collection waits an hour for a dead switch [after an outage](bugs/reflector-outage-suspends-aging.md) | a design limit: only that switch may know the floor |
 | A silent further MAC stays in its old rack if it [ignores every probe](address-probe.md#what-remains) | a design limit |
-| [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | `TestKnownAnswerToMarkerDuringPauseOfAnnouncements` in `internal/edge` |
 | [A late echo makes a resumed switch apply a withdrawal](lease-interruptions.md) (K16) | it did not reproduce in 600 simulated runs: a pause of 300 or 900 ms, a loss of the switch's output from 100 ms before its end to 120 ms after it, and echoes delayed by up to 250 ms |
 | [Calls for a managed VM within the clocks' error are misordered](bugs/deletion-after-cancellation-withdraws-next-stay.md) | a design limit |
 | [A solicitation gets the old router flag for one probe and replication](bugs/stale-router-flag-deletes-default-route.md) | a design limit |

@@ -885,3 +885,8 @@
   old: " && (floor.IsWithdrawn() || !record.IsWithdrawn())"
   new: ""
   test: internal/edge TestRestartedSwitchTakesNoOlderLocation
+- name: marker-is-answered-without-the-end-marker
+  file: internal/edge/links/endmarker.go
+  old: " && openQuery == 0"
+  new: ""
+  test: internal/edge TestAnswerToMarkerOutlastsPauseOfAnnouncements

@@ -45,6 +45,8 @@ type fixture struct {
 	epoch   uint32
 	// isRackSilent drops the rack's acknowledgements, but not its BFD packets.
 	isRackSilent bool
+	// isRackAnnouncing withholds the rack's end marker.
+	isRackAnnouncing bool
 	// output holds the tenant frames and acks that the switch has sent.
 	output []peeringtest.Datagram
 	// idleDuration is what the rack reports for each VM. Zero means AddressTimeout.
@@ -164,6 +166,9 @@ func (f *fixture) answerDatagrams() {
 		case packet.Decode(datagram.Payload, &sent) != nil:
 		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
 			sent.Kind, f.epoch = packet.KindPathReply, sent.LastSeen.Epoch
+			if !f.isRackAnnouncing {
+				sent.RelayedAt = 0
+			}
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind == packet.KindFloodLease:
 			if f.rackBFD.GetRemoteDiagnostic() == bfd.NoDiagnostic {

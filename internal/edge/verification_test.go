@@ -10,58 +10,69 @@ import (
 	"bilvane.example/evpn/internal/core/node"
 )
 
-func TestOnlyEarlierLocationEpochsPostponeTheAnswerToAMarker(t *testing.T) {
-	for _, isManaged := range []bool{false, true} {
-		for _, locationEpochLength := range []time.Duration{0, time.Hour} {
-			f, isAnswered := newUnconnectedFixture(), false
-			f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
-			f.reflector.OnMessage = func(message wire.Message) {
-				_, isAnswer := message.(*wire.MarkerAck)
-				isAnswered = isAnswered || isAnswer
+// newMarkerFixture returns a starting switch that has been asked for routes. routeCount is the number of addresses whose routes have preceded its MarkerAck, or -1.
+func newMarkerFixture(isRackAnnouncing bool) (f *fixture, routeCount *int) {
+	f, routeCount = newUnconnectedFixture(), new(-1)
+	f.reflector, f.isRackAnnouncing = f.Connect(reflectorPeer, wire.RoleReflector), isRackAnnouncing
+	f.reflector.OnMessage = func(message wire.Message) {
+		if _, isAnswer := message.(*wire.MarkerAck); isAnswer {
+			isRouted := map[fabric.Key]bool{}
+			for _, route := range f.reflector.Addresses {
+				isRouted[route.Key] = true
 			}
-			f.send(&wire.Status{Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Marker{ID: 1, NeedsRoutes: true})
+			*routeCount = len(isRouted)
+		}
+	}
+	f.send(&wire.Status{Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Marker{ID: 1, NeedsRoutes: true})
+	return f, routeCount
+}
+
+func TestOnlyTheEndMarkerPostponesTheAnswerToAMarker(t *testing.T) {
+	for _, isManaged := range []bool{false, true} {
+		for _, isRackAnnouncing := range []bool{false, true} {
+			f, routeCount := newMarkerFixture(isRackAnnouncing)
 			for number := range 600 {
-				f.announceLocationEpoch(localMAC+fabric.MAC(0x100+number), isManaged, locationEpochLength)
+				f.announceLocationEpoch(localMAC+fabric.MAC(0x100+number), isManaged, 0)
 				if number%3 == 0 {
 					f.RunFor(10 * time.Millisecond)
 				}
 			}
-			if routeCount := len(f.reflector.Addresses); isAnswered != (locationEpochLength == 0) || routeCount < 300 {
-				t.Errorf("isManaged=%t, stayLength=%v: the marker is answered: %t, after %d routes", isManaged, locationEpochLength, isAnswered, routeCount)
+			if sentCount := len(f.reflector.Addresses); (*routeCount < 0) != isRackAnnouncing || sentCount < 300 {
+				t.Errorf("isManaged=%t, isRackAnnouncing=%t: routeCount is %d, after %d routes", isManaged, isRackAnnouncing, *routeCount, sentCount)
 			}
-			if f.RunFor(time.Second); !isAnswered {
-				t.Errorf("isManaged=%t, stayLength=%v: the marker has no answer 1 s after the last announcement", isManaged, locationEpochLength)
+			f.isRackAnnouncing = false
+			if f.RunFor(settleTime); *routeCount < 0 {
+				t.Errorf("isManaged=%t, isRackAnnouncing=%t: the marker has no answer after the end marker", isManaged, isRackAnnouncing)
 			}
 		}
 	}
 }
 
-// This is an expected failure: the wait for a rack's announcements is a timeout, so a pause of the rack ends it.
-func TestKnownAnswerToMarkerDuringPauseOfAnnouncements(t *testing.T) {
+func TestAnswerToMarkerOutlastsPauseOfAnnouncements(t *testing.T) {
 	const vmCount = 200
-	countRoutesBeforeAnswer := func(pause time.Duration) int {
-		f, routeCount := newUnconnectedFixture(), -1
-		f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
-		f.reflector.OnMessage = func(message wire.Message) {
-			if _, isAnswer := message.(*wire.MarkerAck); isAnswer {
-				routeCount = len(f.reflector.Addresses)
-			}
-		}
-		f.send(&wire.Status{Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Marker{ID: 1, NeedsRoutes: true})
+	for _, pause := range []time.Duration{settleTime, time.Second} {
+		f, routeCount := newMarkerFixture(true)
 		for number := range vmCount {
 			if number == vmCount/2 {
 				f.RunFor(pause)
 			}
 			f.announceLocationEpoch(localMAC+fabric.MAC(0x100+number), true, time.Hour)
 		}
-		f.RunFor(2 * time.Second)
-		return routeCount
+		f.isRackAnnouncing = false
+		if f.RunFor(2 * time.Second); *routeCount != vmCount {
+			t.Errorf("after a pause of %v, %d routes precede the MarkerAck, expected %d", pause, *routeCount, vmCount)
+		}
 	}
-	if routeCount := countRoutesBeforeAnswer(settleTime); routeCount != vmCount {
-		t.Fatalf("after a short pause %d routes precede the MarkerAck, expected %d", routeCount, vmCount)
+}
+
+func TestAnswerToMarkerAwaitsNoFailedLink(t *testing.T) {
+	f, routeCount := newMarkerFixture(true)
+	if f.RunFor(time.Second); *routeCount >= 0 {
+		t.Fatal("the MarkerAck precedes the end marker")
 	}
-	if routeCount := countRoutesBeforeAnswer(time.Second); routeCount != vmCount/2 {
-		t.Errorf("%d routes precede the MarkerAck, expected %d. If the bug is fixed, require %d here, and remove its entry from docs/known-issues.md", routeCount, vmCount/2, vmCount)
+	f.edge.links.SetCarrier(f.Now, localRack, false)
+	if f.RunFor(settleTime); *routeCount < 0 {
+		t.Error("the marker has no answer after the loss of the only link")
 	}
 }
 

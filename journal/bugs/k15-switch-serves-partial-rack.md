@@ -38,3 +38,7 @@ With three copies on one core 0.3 failed 3 of 3: twice by the convergence timeou
 The script failed in 12 of 12 runs on a loaded host once a starting switch served during its fills: it listed no address for up to 400 ms.
 My first guess was that the records of its own rack were still pending lookups, and I made serving wait for them. That changed nothing, and is removed.
 The listing of all tenant segments left out each one that was not complete, without an error. It now fails as not ready until the fills of the start have ended, as it does before the first table. 8 of 8 runs pass.
+
+## The end marker
+
+A [marker from the rack](../end-marker.md) has replaced the count of routes, so a pause of the announcements no longer ends the wait.

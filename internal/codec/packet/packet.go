@@ -272,6 +272,7 @@ type Packet struct {
 	// EchoToken in a tunneled frame asks for a KindEchoReply to Sender, unless it is zero.
 	EchoToken uint64
 	// RequestedAt and RelayedAt are when Ingress and a relay sent a path request, each by its own clock.
+	// On a link, RelayedAt identifies a query for the rack's end marker, and the rack returns it while it is announcing.
 	RequestedAt, RelayedAt fabric.Instant
 	// ProbeSize pads a request to the size of a datagram with a frame of that size, unless it is zero. Decode ignores the padding.
 	ProbeSize int

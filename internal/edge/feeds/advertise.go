@@ -231,12 +231,11 @@ func splitRoutes(routes []*Route, vnis []fabric.VNI) (others, excluded []*Route)
 	}), excluded
 }
 
-// AdvertiseRoute queues route, whose record must not change afterwards. Its VM has been in the rack for locationEpochLength.
-func (s *Set) AdvertiseRoute(now fabric.Instant, route *Route, locationEpochLength time.Duration) {
-	if s.advertiser.open = append(s.advertiser.open, route); !route.Record.IsWithdrawn() {
-		s.client.RecordRoute(now, locationEpochLength)
-	}
-}
+// AdvertiseRoute queues route, whose record must not change afterwards.
+func (s *Set) AdvertiseRoute(route *Route) { s.advertiser.open = append(s.advertiser.open, route) }
+
+// AwaitsRacks reports whether a recovery waits for the end markers of this switch's racks.
+func (s *Set) AwaitsRacks() bool { return s.client.AwaitsRacks() }
 
 // IsAcknowledgementOverdue reports whether the oldest routes have had to be resent.
 func (s *Set) IsAcknowledgementOverdue() bool { return s.advertiser.resendDelay != 0 }

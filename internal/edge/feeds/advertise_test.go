@@ -36,7 +36,7 @@ func newTestSet() (*Set, *recordingOrigin, fabric.Instant) {
 
 func advertiseMAC(s *Set, now fabric.Instant, mac fabric.MAC) *Route {
 	route := &Route{Record: fabric.Address{Key: fabric.Key{VNI: 100, MAC: mac}, Rack: 1, Sequence: 1}}
-	s.AdvertiseRoute(now, route, 0)
+	s.AdvertiseRoute(route)
 	return route
 }
 

@@ -17,6 +17,8 @@ type JoinTasks struct {
 	joinTasks map[fabric.VNI][]*task
 	// joinDeletions holds the deletions whose ack depends on the table of a join.
 	joinDeletions map[localKey]packet.Announcement
+	// verifications holds the learning tasks from the last VerifyJoinRoutes, among others that have ended.
+	verifications []*task
 }
 
 // addJoinTask makes added wait for the record of its address.
@@ -79,18 +81,35 @@ func (joins *JoinTasks) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segm
 	joins.resumeJoinDeletions(now, tenant.VNI())
 }
 
-// VerifyJoinRoutes confirms the VMs again whose routes were acknowledged during a join, and reports whether there are any.
+// VerifyJoinRoutes confirms the VMs again whose routes were acknowledged during a join.
 // Only reflectors have those routes, and their racks announce them no more.
-func (joins *JoinTasks) VerifyJoinRoutes(now fabric.Instant) (hasRoutes bool) {
+func (joins *JoinTasks) VerifyJoinRoutes(now fabric.Instant) {
 	for _, vni := range slices.Sorted(maps.Keys(joins.joinTasks)) {
 		for _, t := range slices.Clone(joins.joinTasks[vni]) {
 			if joins.learner.isCurrent(t) && t.isAcknowledged && !t.route.Record.IsWithdrawn() {
 				joins.learner.abandonRoute(now, t)
-				hasRoutes = true
 			}
 		}
 	}
-	return hasRoutes
+	joins.verifications = nil
+	for _, t := range joins.learner.timers {
+		if t.purpose == purposeLearn {
+			joins.verifications = append(joins.verifications, t)
+		}
+	}
+}
+
+// IsVerifying reports whether some VM that was being probed at VerifyJoinRoutes still is, on a working link.
+// A task without an IP waits for a join, which waits for this.
+func (joins *JoinTasks) IsVerifying() bool {
+	for index, t := range slices.Backward(joins.verifications) {
+		if joins.learner.isCurrent(t) && t.link.IsWorking() && !t.isAwaitingIP {
+			return true
+		}
+		joins.verifications = joins.verifications[:index]
+	}
+	joins.verifications = nil
+	return false
 }
 
 func (joins *JoinTasks) forgetJoinTasks(vni fabric.VNI) {

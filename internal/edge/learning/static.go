@@ -19,7 +19,7 @@ func (learner *Learner) advertiseStaticSegments(now fabric.Instant) {
 			for vni := span.First; vni <= span.Last && l.IsWorking(); vni++ {
 				tenant, key := learner.tenants.Join(now, vni), fabric.Key{VNI: vni, MAC: packet.GetRackMAC(l.Rack)}
 				if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && learner.tenants.LookUpAddress(now, tenant, key.MAC) && learner.tasks[localKey{key, l.Rack}] == nil {
-					learner.advertise(now, l, tenant, &fabric.Address{Key: key, Rack: l.Rack, Sequence: max(record.Sequence+1, fabric.Sequence(learner.Clock.Read(now)))}, false, 0)
+					learner.advertise(now, l, tenant, &fabric.Address{Key: key, Rack: l.Rack, Sequence: max(record.Sequence+1, fabric.Sequence(learner.Clock.Read(now)))}, false)
 				}
 			}
 		}

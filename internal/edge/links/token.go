@@ -16,7 +16,7 @@ const maxTokenDelay, tokenRetryInterval = 3 * time.Millisecond, 500 * time.Milli
 func (s *Set) sendLinkEcho(now fabric.Instant, l *Link) {
 	l.echoRequestedAt = now
 	s.SendPacket(node.DataChannel, l.Address, &packet.Packet{
-		Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, HasRevisions: true, LastSeen: packet.LastSeen{Epoch: s.epoch},
+		Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, RelayedAt: l.endQuery.startedAt, HasRevisions: true, LastSeen: packet.LastSeen{Epoch: s.epoch},
 	})
 }
 

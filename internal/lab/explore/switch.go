@@ -98,7 +98,9 @@ func (h *switchHost) GetRackAnswerTime(*fabric.Address) fabric.Timestamp { retur
 
 func (h *switchHost) ReadClock(fabric.Instant) fabric.Timestamp { return getFabricTime(h.tick) }
 
-func (*switchHost) VerifyJoinRoutes(fabric.Instant) bool { return false }
+func (*switchHost) VerifyJoinRoutes(fabric.Instant) {}
+
+func (*switchHost) PollRacks(_, _ fabric.Instant) bool { return true }
 
 func (h *switchHost) RecordDeletion(fabric.Instant, *replica.Import, *fabric.Address) {
 	h.recordLocation()

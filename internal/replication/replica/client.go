@@ -29,8 +29,10 @@ type ClientHost interface {
 	MergeBinding(now fabric.Instant, imported *Import, record *fabric.Binding, isBulk bool) bool
 	// VerifyAddress advertises the VM of record again if it is in its rack, which is one of this switch's.
 	VerifyAddress(now fabric.Instant, imported *Import, record *fabric.Address)
-	// VerifyJoinRoutes does the same for each acknowledged route of an incomplete import, and reports whether there is one.
-	VerifyJoinRoutes(now fabric.Instant) bool
+	// VerifyJoinRoutes does the same for each acknowledged route of an incomplete import.
+	VerifyJoinRoutes(now fabric.Instant)
+	// PollRacks reports whether those probes have ended, and each rack with a working link has announced the VMs that it had at since.
+	PollRacks(now, since fabric.Instant) (isComplete bool)
 	// GetRackAnswerTime returns the latest fabric time at which the table would have had record, if its VM was in its rack,
 	// which is one of this switch's. Zero means none.
 	GetRackAnswerTime(record *fabric.Address) fabric.Timestamp
@@ -72,8 +74,9 @@ type Client struct {
 	urgent []*Import
 	joins  joinCache
 	// reviewAt is when the imports that await decisions are reviewed, or zero.
-	reviewAt     fabric.Instant
-	verification verification
+	reviewAt fabric.Instant
+	// linksDueAt ends the wait of the answers to markers for new links, and is zero without one.
+	linksDueAt fabric.Instant
 	// joiningCount counts the imports that are not complete.
 	joiningCount    int
 	hasBeenComplete bool

@@ -57,6 +57,9 @@ type feedSession struct {
 	needsRoutes bool
 	// hasVerifiedJoins follows the first marker that needs routes, at any time.
 	hasVerifiedJoins bool
+	// With awaitsRacks, the answers to markerIDs wait for the VMs that the racks had at routesRequestedAt.
+	awaitsRacks       bool
+	routesRequestedAt fabric.Instant
 	// isServing and component are from the last SetComponent, if hasComponent.
 	hasComponent, isServing bool
 	component               []fabric.RouterID
@@ -272,15 +275,7 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 }
 
 func (f *Feed) receiveMarker(now fabric.Instant, marker *wire.Marker) error {
-	if marker.NeedsRoutes && (!f.needsRoutes || !f.client.isLearning) && !f.client.hasBeenComplete {
-		f.needsRoutes = true
-		f.client.verification.waitUntil(now.Add(announcementTime))
-	}
-	if marker.NeedsRoutes && !f.hasVerifiedJoins {
-		if f.hasVerifiedJoins = true; f.client.host.VerifyJoinRoutes(now) {
-			f.client.verification.waitUntil(now.Add(verificationTime))
-		}
-	}
+	f.requestRoutes(now, marker.NeedsRoutes)
 	f.flushed = f.bit
 	for _, other := range f.client.feeds {
 		if other.isIntroduced && !other.isSuspended && slices.Contains(marker.Asked, other.id) {

@@ -101,9 +101,7 @@ func (st *staging) recordContribution(f *Feed) {
 
 // Advance asks for the copies that are due, and commits those that are complete.
 func (c *Client) Advance(now fabric.Instant) {
-	if now >= c.verification.endAt {
-		c.verification = verification{}
-	}
+	c.advanceVerification(now)
 	for _, f := range c.feeds {
 		f.requestHidden(c.watermark, func(vni fabric.VNI) { c.collectSegment(vni, c.watermark, 0, math.MaxInt) })
 	}

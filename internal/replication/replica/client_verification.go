@@ -1,44 +1,55 @@
 package replica
 
 import (
-	"time"
+	"cmp"
+	"slices"
 
 	"bilvane.example/evpn/api/fabric"
 )
 
-// The answer to a marker waits verificationTime for the answers to probes, and announcementTime for what
-// the racks announce by themselves on a new link.
-const verificationTime, announcementTime = denialTime / 2, denialTime / 4
+// The answer to a marker that needs routes follows the end marker of each rack with a working link (journal/end-marker.md).
 
-// verificationRouteCount routes within announcementTime are more than moves cause, and fewer than a rack's announcement of all its VMs.
-const verificationRouteCount = 32
-
-// verification is the wait of the answers to markers for the routes of this switch's racks. The zero value is no wait.
-type verification struct {
-	endAt fabric.Instant
-	// Only a location epoch that has begun before initialEndAt extends the wait. Those are finite, whatever the racks create meanwhile.
-	initialEndAt fabric.Instant
-	// routeCount counts the routes of such stays since the last extension.
-	routeCount int
-}
-
-// waitUntil makes the answers wait at least until endAt.
-func (v *verification) waitUntil(endAt fabric.Instant) {
-	v.endAt, v.initialEndAt = max(v.endAt, endAt), max(v.initialEndAt, endAt)
-}
+// announcementTime is the time in which a new link comes up, and its rack begins to announce.
+const announcementTime = denialTime / 4
 
 // StartLearning follows the instant from which a switch without a table takes its racks' announcements.
 func (c *Client) StartLearning(now fabric.Instant) {
-	c.isLearning = true
-	c.verification.waitUntil(now.Add(announcementTime))
+	c.isLearning, c.linksDueAt = true, now.Add(announcementTime)
 }
 
-// RecordRoute follows a new route for a VM that has been in its rack for locationEpochLength. While the racks of this switch are still
-// announcing the VMs that the reflectors may have lost, or answering probes for them, the answers to markers go on waiting.
-func (c *Client) RecordRoute(now fabric.Instant, locationEpochLength time.Duration) {
-	if v := &c.verification; v.endAt != 0 && now.Sub(v.initialEndAt) < locationEpochLength {
-		if v.routeCount++; v.routeCount == verificationRouteCount {
-			v.routeCount, v.endAt = 0, max(v.endAt, now.Add(announcementTime))
+// requestRoutes follows a marker, and makes its answer wait for the racks if the reflector needs their routes.
+func (f *Feed) requestRoutes(now fabric.Instant, needsRoutes bool) {
+	c := f.client
+	if needsRoutes && (!f.needsRoutes || !c.isLearning) && !c.hasBeenComplete {
+		f.needsRoutes, c.linksDueAt = true, now.Add(announcementTime)
+	}
+	if needsRoutes && !f.hasVerifiedJoins {
+		f.hasVerifiedJoins = true
+		c.host.VerifyJoinRoutes(now)
+	}
+	if needsRoutes || f.needsRoutes && !c.hasBeenComplete {
+		// A later marker waits only for the links that have come up since. The rounds of a recovery would never end otherwise.
+		f.routesRequestedAt, f.awaitsRacks = cmp.Or(f.routesRequestedAt, now), true
+	}
+}
+
+// AwaitsRacks reports whether the answer to some marker waits for the end markers.
+func (c *Client) AwaitsRacks() bool {
+	return slices.ContainsFunc(c.feeds, func(f *Feed) bool { return f.awaitsRacks })
+}
+
+// advanceVerification ends the waits for links and for racks.
+func (c *Client) advanceVerification(now fabric.Instant) {
+	if now >= c.linksDueAt {
+		c.linksDueAt = 0
+	}
+	for _, f := range c.feeds {
+		switch {
+		case !f.awaitsRacks:
+		case c.linksDueAt != 0:
+			f.routesRequestedAt = now
+		case !c.isLearning && !c.hasBeenComplete || c.host.PollRacks(now, f.routesRequestedAt):
+			f.awaitsRacks = false
 		}
 	}
 }

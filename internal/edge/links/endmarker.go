@@ -1,0 +1,55 @@
+package links
+
+import "bilvane.example/evpn/api/fabric"
+
+// endQuery asks a rack for its end marker, which tells that it has announced every VM (journal/end-marker.md).
+type endQuery struct {
+	// startedAt identifies the open query in each path request, and is zero without one.
+	startedAt fabric.Instant
+	// coveredAt is startedAt of the last query that has had its end marker.
+	coveredAt fabric.Instant
+}
+
+// receiveReply follows a path reply for the request at requestedAt. openQuery is the query that the rack has returned as unfinished, or zero.
+func (query *endQuery) receiveReply(requestedAt, openQuery fabric.Instant) {
+	if query.startedAt != 0 && requestedAt >= query.startedAt && openQuery == 0 {
+		*query = endQuery{coveredAt: query.startedAt}
+	}
+}
+
+// isComingUp reports whether l has just regained its carrier or heard its rack, so that BFD may still be in its handshake.
+func (s *Set) isComingUp(now fabric.Instant, l *Link) bool {
+	startedAt := l.carrierAt
+	if l.IsRackHeard() {
+		startedAt = max(startedAt, l.initSince)
+	}
+	return l.hasCarrier && startedAt != 0 && now.Sub(startedAt) < flappingIntervals*s.Config.BFDInterval
+}
+
+// isRackSkipped reports whether a recovery need not wait for l, which does not work. A rack without any link is a silent
+// source, and has the same timeout as a silent node.
+func (s *Set) isRackSkipped(now fabric.Instant, l *Link) bool {
+	return l.isPending || s.topology.HasSibling(l.Rack, fabric.LinkStandby) || now.Sub(max(l.failedAt, l.disabledAt)) >= s.Config.RecoveryTimeout
+}
+
+// PollEndMarkers reports whether each rack that is not skipped has announced the VMs that it had at since.
+// It asks the others once per BFD interval.
+func (s *Set) PollEndMarkers(now, since fabric.Instant) (isComplete bool) {
+	isComplete = true
+	for _, l := range s.list {
+		if !l.IsWorking() {
+			l.endQuery, isComplete = endQuery{}, isComplete && !s.isComingUp(now, l) && s.isRackSkipped(now, l)
+			continue
+		}
+		if l.endQuery.coveredAt >= since {
+			continue
+		}
+		if isComplete = false; l.endQuery.startedAt == 0 {
+			l.endQuery.startedAt = now
+			s.sendLinkEcho(now, l)
+		} else if now.Sub(l.echoRequestedAt) >= s.Config.BFDInterval {
+			s.sendLinkEcho(now, l)
+		}
+	}
+	return isComplete
+}
