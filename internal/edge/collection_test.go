@@ -310,3 +310,21 @@ func TestDeletionOfACollectedAddressIsAcceptedWithoutARoute(t *testing.T) {
 		}
 	}
 }
+
+// A paused switch may read a change of an old session after the watermark of a new one.
+func TestTableThatIsBehindSendsNoLateChangeAsACopy(t *testing.T) {
+	f, moved := newConvergedFixture(t), remoteAddress
+	delayed := f.addReflector(t)
+	moved.Rack, moved.Sequence = localRack, fabric.Sequence(f.edge.device.Clock.Read(f.Now))
+	watermark, isCopied := f.edge.device.Clock.Read(f.Now).Add(time.Minute), false
+	f.reflector.OnMessage = func(message wire.Message) {
+		addresses, isAddresses := message.(*wire.Addresses)
+		isCopied = isCopied || isAddresses && len(addresses.Records) > 0
+	}
+	f.send(&wire.Readiness{IsComplete: true, CopyEpoch: 1}, &wire.Progress{VerifiedAt: watermark.Add(time.Minute), Watermark: watermark})
+	delayed.Send(&wire.Addresses{Records: []fabric.Address{moved}})
+	f.RunFor(time.Second)
+	if info, _ := f.edge.GetAddress(moved.Key); info.Location() != localRack || isCopied {
+		t.Errorf("the address is in rack %d, and is copied: %t; expected rack %d and no copy", info.Location(), isCopied, localRack)
+	}
+}
