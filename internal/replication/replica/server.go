@@ -85,6 +85,7 @@ type Server struct {
 	retention         retention
 	unverifiedRecords unverifiedRecords
 	unproven          unprovenRecords
+	denials           retainedDenials
 	racks             rackAnswers
 	quarantine        quarantine
 	restore           restoreState

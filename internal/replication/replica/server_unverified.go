@@ -194,7 +194,7 @@ func (p *Peer) answerInquiry(message *wire.UnverifiedRecords) {
 	s := p.server
 	var undecided []unverifiedRecord
 	for record := range listUnverifiedRecords(&message.Records) {
-		if s.retention.getHistory().provesWithdrawal(s.GetTable(record.getKey().VNI), record, message.Held) || s.unverifiedRecords.hasRackDenied(record, message.Origin) {
+		if s.isWithdrawn(record, message.Held) || s.unverifiedRecords.hasRackDenied(record, message.Origin) {
 			record.appendTo(&p.denial.Records)
 		} else {
 			undecided = append(undecided, record)
@@ -251,6 +251,7 @@ func (p *Peer) relayToMesh(message wire.Message) {
 
 // applyDenial ends the suspicion of denied, or of an earlier claim, and queues the decision for its holders.
 func (unverified *unverifiedRecords) applyDenial(now fabric.Instant, denied unverifiedRecord) {
+	unverified.server.denials.add(denied)
 	known := unverified.byKey[denied.getKey()]
 	if known == nil || known.record.getClaimTime() > denied.getClaimTime() {
 		return
@@ -319,6 +320,7 @@ func (unverified *unverifiedRecords) reviewUnverifiedRecords(now fabric.Instant)
 	if unverified.releaseDenials(now); s.unproven != nil && s.retention.hasMeshHeardSwitches() {
 		s.unproven = nil
 	}
+	s.expireDenials()
 	interval := reviewInterval + time.Duration(len(unverified.queue))*reviewDelay
 	if !s.HasUnverifiedRecords() {
 		s.isReadinessDue, unverified.hasOwnRecords, interval = s.isReadinessDue || unverified.hasOwnRecords, false, idleReviewInterval
@@ -376,7 +378,7 @@ func (unverified *unverifiedRecords) applyDecision(now, returnedAt fabric.Instan
 	isAnswered := known.hasReachedAll && now.Sub(known.repeatedAt) >= inquiryTime
 	switch {
 	case relation == relationHeld || relation == relationSuccessor:
-	case s.retention.getHistory().provesWithdrawal(segment, record, known.origin.Held) || record.isAnnounced() && s.host.IsRackRetired(record.getRack()):
+	case s.isWithdrawn(record, known.origin.Held) || record.isAnnounced() && s.host.IsRackRetired(record.getRack()):
 		unverified.applyDenial(now, record)
 		return true
 	case unverified.hasRackDenied(record, known.origin) || isAnswerable && isAnswered && rack.answeredAt >= known.askedAt.Add(denialTime),
