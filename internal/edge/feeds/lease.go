@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"errors"
+	"slices"
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/wire"
@@ -52,7 +53,9 @@ func (f *feed) hasRecentExchange(now fabric.Instant) bool {
 // direction then, and the table must stay as it is until the reflector answers.
 func (s *Set) receiveStream(now fabric.Instant, f *feed, data []byte) {
 	s.updateOnline(now)
-	isCutOff := s.IsLearning && !s.IsOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
+	// A starting switch needs no lease, and its BFD is late on a saturated host. So it defers nothing before the loss of every session.
+	mayDefer := s.IsLearning || f.isSuspended && !slices.ContainsFunc(s.list, (*feed).isUsable)
+	isCutOff := mayDefer && !s.IsOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
 	if isCutOff || len(f.deferredInput) > 0 {
 		data = append(f.deferredInput, data...)
 	}
