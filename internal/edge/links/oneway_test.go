@@ -25,3 +25,17 @@ func TestOnlyUninterruptedReportsOfAPromptLinkCount(t *testing.T) {
 		}
 	}
 }
+
+func TestReportsAfterAnOutageCountOnceTheyOutlastAnyDelay(t *testing.T) {
+	const interval, detectionTime = 50 * time.Millisecond, 150 * time.Millisecond
+	var detector oneWayDetector
+	now := fabric.Instant(1)
+	detector.recordHeard(now, true)
+	now = now.Add(time.Second)
+	for count := 1; count <= 2*maxUnmeasuredUnheardCount; count++ {
+		now = now.Add(interval)
+		if detector.recordUnheard(now, detectionTime); detector.isDetected() != (count >= maxUnmeasuredUnheardCount) {
+			t.Fatalf("isDetected() = %t after %d reports", detector.isDetected(), count)
+		}
+	}
+}
