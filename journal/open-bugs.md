@@ -15,7 +15,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A restarted node skips the far side of a partition | | [a design limit](bugs/k08-recovery-skips-source-after-brief-heal.md): that side may be dead. Each saved scenario now passes |
-| An answer precedes the rack's announcement | `join-precedes-own-deletion`, `denial-precedes-route-of-moved-address`, `recovery/answer_precedes_rack_without_link` | |
+| An answer precedes the rack's announcement | `join-precedes-own-deletion`, `recovery/answer_precedes_rack_without_link` | |
 | A deleted address returns without evidence | `deleted-address-returns-without-evidence` | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A restarted switch withdraws a VM whose next attach it has missed | | [found by reading](bugs/record-log-withdraws-reattached-vm.md): it cannot tell that from a deletion |
@@ -32,7 +32,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
 | [A copy follows its original](bugs/copy-revisits-switch.md) | `TestKnownReversionOfCopyToThePathOfItsOriginal` in `internal/edge` | |
 | [A cut-off ingress drops its copy](bugs/copy-revisits-switch.md) | | no seed is known for the remainder, in which promises 1 and 5 contradict each other |
-| [A starting switch applies an expiry while it is cut off](bugs/final-campaign.md#a-starting-switch-applies-an-expiry-while-it-is-cut-off) | `starting-switch-applies-expiry-while-cut-off` | |
 | [An on-demand switch keeps a vacated rack](bugs/on-demand-switch-keeps-vacated-rack.md) | | by reading: the list is lost with a session, or the reflector was away |
 
 ## A wait can be long
@@ -116,5 +115,5 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 ## Found in 0.4, and not attempted yet
 
-Each has a file of the same name in `bugs/`: `core/restarted_switch_forwards_nothing_without_reflector`, `core/restore_revives_vm_of_dead_switch`,
-`core/timeout_without_log_revives_address` and `core/one_way_link_after_outage_is_used`.
+Each has a file of the same name in `bugs/`: `core/restarted_switch_forwards_nothing_without_reflector`, `core/restore_revives_vm_of_dead_switch`
+and `core/timeout_without_log_revives_address`.

@@ -50,6 +50,8 @@ Switch-0 restarts at 6.02, and its output is blocked from 6.64. At 8.158 a refle
 `receiveStream` defers input only if `IsLearning` is set. A print shows that the switch neither learns nor has a table then. So it applies the record, and the checker reports a removal during an isolation.
 The expiry itself is right. Inferred: no frame is affected, because the switch serves only from 12.64.
 
+**Fixed in 0.5:** a starting switch defers its input too, once each of its sessions is suspended or closed. The lease alone is no test for it: on a saturated host a cold start would defer, and then overflow, its tables.
+
 ## Known kinds
 
 - **660002231 and 660005040.** Every reflector restarts from an old disk, and once more with that disk kept. Its record names the VM's former rack, and is gone when reflector-1 serves.

@@ -4,7 +4,7 @@
 
 **Cause,** by the tester's reading: `oneWayDetector.recordUnheard` does not count a link that was silent in both directions before.
 
-**Not fixed.** That reset is the fix of [a wrong answer](cut-off-switch-sends-on-one-way-link.md#a-wrong-answer-from-this-fix): a link that is repaired and slow gives the same reports after the same gap.
-Here the frames have no other path, so only the drop counter is wrong.
+**Fix.** That reset repairs [a wrong answer](cut-off-switch-sends-on-one-way-link.md#a-wrong-answer-from-this-fix): a link that is repaired and slow gives the same reports after the same gap.
+But only for its round trip. So 120 uninterrupted reports, about 5 s, now count whatever has preceded them.
 
-**Test:** `core/one_way_link_after_outage_is_used`, an expected failure.
+**Tests:** `core/one_way_link_after_outage_is_used`, `TestReportsAfterAnOutageCountOnceTheyOutlastAnyDelay`.

@@ -391,3 +391,38 @@ func TestInquiryIsRepeatedForASourceThatHasLostItsSession(t *testing.T) {
 	f.runFor(2 * inquiryTime)
 	f.requireOutcome(outcome{})
 }
+
+// The other reflector has copied the records from this one's disk, and knows nothing of when they were held.
+func TestDenialAnswersALaterInquiryWithoutAnOrigin(t *testing.T) {
+	const verifiedAt = oldClaim + 10
+	current := newHistory(testWatermark+1, 0, oldClaim+5)
+	f := newServerFixture(t, node.StoreMetadata{SavedAt: verifiedAt, Retention: node.Retention{VerifiedAt: verifiedAt, Gaps: current.gaps}}, newOldRecords())
+	f.client.history = current
+	f.connect(f.neighbor, 1)
+	f.connect(f.client, 1)
+	f.client.peer.ImportsAll = true
+	f.runFor(2 * time.Second)
+	f.requireOutcome(outcome{})
+	f.neighbor.deniedCount = 0
+	later := newOldRecords()
+	later.Addresses[0].Sequence, later.Bindings[0].Sequence = later.Addresses[0].Sequence+1, later.Bindings[0].Sequence+1
+	if f.send(f.neighbor, &wire.UnverifiedRecords{Records: later}); f.neighbor.deniedCount != 0 {
+		t.Errorf("deniedCount is %d for later claims, expected 0", f.neighbor.deniedCount)
+	}
+	if f.send(f.neighbor, &wire.UnverifiedRecords{Records: newOldRecords()}); f.neighbor.deniedCount != 2 {
+		t.Errorf("deniedCount is %d, expected 2", f.neighbor.deniedCount)
+	}
+}
+
+func TestDenialDecidesARecordThatIsSetAsideLater(t *testing.T) {
+	f := newServerFixture(t, node.StoreMetadata{}, wire.Records{})
+	f.connect(f.neighbor, 1)
+	f.connect(f.client, 1)
+	records := newOldRecords()
+	f.send(f.neighbor, &wire.Denial{Records: records})
+	for record := range listUnverifiedRecords(&records) {
+		f.server.unverifiedRecords.addOwnUnverifiedRecord(record)
+	}
+	f.runFor(2 * time.Second)
+	f.requireOutcome(outcome{})
+}
