@@ -15,7 +15,7 @@ The rack sends it once every VM from before the query has had an answer. A recei
 | the rack counts answers, not its own datagrams | a lost announcement would otherwise be a missing address |
 | a VM is awaited for 4 announcements, or 2.2 s in bulk | a stopped guest, or a VM whose only frames go to a switch without a reflector, never gets an answer |
 | only the VMs from before the first query of a session | arrivals may never pause |
-| a rack without any link is awaited for `recovery_timeout` | it is a silent source, like a node. This narrows [the case that no design can close](indistinguishable-histories.md#a-rack-denies-a-vm-that-has-moved) |
+| a starting switch awaits a rack without any link for `recovery_timeout` | it is a silent source, like a node. This narrows [the case that no design can close](indistinguishable-histories.md#a-rack-denies-a-vm-that-has-moved) |
 | the unused relay time of a path request, and no new datagram | a rack process of 0.4 returns zero there, which is the end marker. It would never answer a new kind, and the recovery would wait for the switch's exclusion |
 | a switch with a table waits too | its rack may have just regained a link |
 | the 375 ms stay, for links to come up | a rack that has a link to a sibling may announce to neither before that |

@@ -65,14 +65,17 @@ func TestAnswerToMarkerOutlastsPauseOfAnnouncements(t *testing.T) {
 	}
 }
 
-func TestAnswerToMarkerAwaitsNoFailedLink(t *testing.T) {
+func TestAnswerToMarkerAwaitsRackWithoutLinkForTheRecoveryTimeout(t *testing.T) {
 	f, routeCount := newMarkerFixture(true)
 	if f.RunFor(time.Second); *routeCount >= 0 {
 		t.Fatal("the MarkerAck precedes the end marker")
 	}
 	f.edge.links.SetCarrier(f.Now, localRack, false)
-	if f.RunFor(settleTime); *routeCount < 0 {
-		t.Error("the marker has no answer after the loss of the only link")
+	if f.RunFor(f.edge.device.Config.RecoveryTimeout - settleTime); *routeCount >= 0 {
+		t.Fatal("the MarkerAck precedes the recovery_timeout of the rack")
+	}
+	if f.RunFor(2 * settleTime); *routeCount < 0 {
+		t.Error("the marker has no answer after the recovery_timeout of the rack")
 	}
 }
 

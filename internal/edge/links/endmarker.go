@@ -33,12 +33,12 @@ func (s *Set) isRackSkipped(now fabric.Instant, l *Link) bool {
 }
 
 // PollEndMarkers reports whether each rack that is not skipped has announced the VMs that it had at since.
-// It asks the others once per BFD interval.
+// It asks the others once per BFD interval. A switch with a table awaits only working links, because it has what the others have carried.
 func (s *Set) PollEndMarkers(now, since fabric.Instant) (isComplete bool) {
 	isComplete = true
 	for _, l := range s.list {
 		if !l.IsWorking() {
-			l.endQuery, isComplete = endQuery{}, isComplete && !s.isComingUp(now, l) && s.isRackSkipped(now, l)
+			l.endQuery, isComplete = endQuery{}, isComplete && (s.HasTable || !s.isComingUp(now, l) && s.isRackSkipped(now, l))
 			continue
 		}
 		if l.endQuery.coveredAt >= since {
