@@ -15,7 +15,7 @@ The rack sends it once every VM from before the query has had an answer. A recei
 | the rack counts answers, not its own datagrams | a lost announcement would otherwise be a missing address |
 | a VM is awaited for 4 announcements, or 2.2 s in bulk | a stopped guest, or a VM whose only frames go to a switch without a reflector, never gets an answer |
 | only the VMs from before the first query of a session | arrivals may never pause |
-| a starting switch awaits a rack without any link for `recovery_timeout` | it is a silent source, like a node. This narrows [the case that no design can close](indistinguishable-histories.md#a-rack-denies-a-vm-that-has-moved) |
+| a starting switch awaits a rack without any link for 1 s | its process may be starting too. This narrows [the case that no design can close](indistinguishable-histories.md#a-rack-denies-a-vm-that-has-moved) |
 | the unused relay time of a path request, and no new datagram | a rack process of 0.4 returns zero there, which is the end marker. It would never answer a new kind, and the recovery would wait for the switch's exclusion |
 | a switch with a table waits too | its rack may have just regained a link |
 | the 375 ms stay, for links to come up | a rack that has a link to a sibling may announce to neither before that |
@@ -30,7 +30,8 @@ The first version passed its unit tests, and failed five saved scenarios.
 |---|---|---|
 | each marker waited anew, and for deletions too | a starting switch answers a deletion only with its table, and a recovery with old records repeats its markers. Under churn it never ended: 30 of 30 streams of `deleted-address-returns-at-restarted-switch` | one query per link and session, and no deletions |
 | a receipt only for a returned route | a reflector returns no route that it has already, so each wait took the whole 2.2 s | during the wait, a sent route gets a receipt. It precedes the MarkerAck in the stream |
-| no wait for a rack without a link | answers came 0.5 s earlier, and `denial-precedes-route-of-moved-address` went from 0 to 14 of 30: it had passed by timing | `recovery_timeout` |
+| no wait for a rack without a link | answers came 0.5 s earlier, and `denial-precedes-route-of-moved-address` went from 0 to 14 of 30: it had passed by timing | 1 s. That scenario passes by timing again |
+| `recovery_timeout` for such a rack, as for a silent node | it repaired no further seed of that kind, whose racks stay away for longer. It added to the other waits: 13 more late runs and 4 fewer in 2,070 dense seeds, while switches with a table waited too | 1 s |
 
 ## Results
 

@@ -32,7 +32,7 @@ and delivered nothing for 2 T on a prompt path, or 10 T on any. A wait for a pee
 | relays | receipts | the next MarkerAck, answer, offer or floor, or the end of the session |
 | a join, and a starting switch | one complete reflector | none: without one there is no table to take |
 | a join, and a starting switch | each reflector that the answers do not cover | its answer, which for a join may be partial; or bounded |
-| a switch's MarkerAck | probes and announcements of its racks | 750 ms and 375 ms, extended while they announce VMs from before that; the reflector excludes the switch after 10 T |
+| a switch's MarkerAck | probes and announcements of its racks | 375 ms, the probes and the [end markers](end-marker.md), which take at most 4 announcements of each VM; 1 s for a rack without a link; the reflector excludes the switch after 10 T |
 | a sweep | the probes of its racks; a reflector that has reached every other | 1.5 s; that reflector's return. The switch forwards meanwhile |
 | leaving a tenant segment | every reflector | their return. It costs only memory |
 

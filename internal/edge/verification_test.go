@@ -65,17 +65,17 @@ func TestAnswerToMarkerOutlastsPauseOfAnnouncements(t *testing.T) {
 	}
 }
 
-func TestAnswerToMarkerAwaitsRackWithoutLinkForTheRecoveryTimeout(t *testing.T) {
+func TestAnswerToMarkerAwaitsRackWithoutLinkForOneSecond(t *testing.T) {
 	f, routeCount := newMarkerFixture(true)
 	if f.RunFor(time.Second); *routeCount >= 0 {
 		t.Fatal("the MarkerAck precedes the end marker")
 	}
 	f.edge.links.SetCarrier(f.Now, localRack, false)
-	if f.RunFor(f.edge.device.Config.RecoveryTimeout - settleTime); *routeCount >= 0 {
-		t.Fatal("the MarkerAck precedes the recovery_timeout of the rack")
+	if f.RunFor(time.Second - settleTime); *routeCount >= 0 {
+		t.Fatal("the MarkerAck precedes the skip of the rack")
 	}
 	if f.RunFor(2 * settleTime); *routeCount < 0 {
-		t.Error("the marker has no answer after the recovery_timeout of the rack")
+		t.Error("the marker has no answer after the skip of the rack")
 	}
 }
 

@@ -1,6 +1,10 @@
 package links
 
-import "bilvane.example/evpn/api/fabric"
+import (
+	"time"
+
+	"bilvane.example/evpn/api/fabric"
+)
 
 // endQuery asks a rack for its end marker, which tells that it has announced every VM (journal/end-marker.md).
 type endQuery struct {
@@ -26,10 +30,13 @@ func (s *Set) isComingUp(now fabric.Instant, l *Link) bool {
 	return l.hasCarrier && startedAt != 0 && now.Sub(startedAt) < flappingIntervals*s.Config.BFDInterval
 }
 
-// isRackSkipped reports whether a recovery need not wait for l, which does not work. A rack without any link is a silent
-// source, and has the same timeout as a silent node.
+// rackSkipTimeout is the wait for a rack without any link, whose process may be starting too. The recovery_timeout of a silent
+// node would add to the waits for those, and make joins late.
+const rackSkipTimeout = time.Second
+
+// isRackSkipped reports whether a recovery need not wait for l, which does not work.
 func (s *Set) isRackSkipped(now fabric.Instant, l *Link) bool {
-	return l.isPending || s.topology.HasSibling(l.Rack, fabric.LinkStandby) || now.Sub(max(l.failedAt, l.disabledAt)) >= s.Config.RecoveryTimeout
+	return l.isPending || s.topology.HasSibling(l.Rack, fabric.LinkStandby) || now.Sub(max(l.failedAt, l.disabledAt)) >= rackSkipTimeout
 }
 
 // PollEndMarkers reports whether each rack that is not skipped has announced the VMs that it had at since.
