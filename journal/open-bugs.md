@@ -21,7 +21,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A restarted switch withdraws a VM whose next attach it has missed | | [found by reading](bugs/record-log-withdraws-reattached-vm.md): it cannot tell that from a deletion |
 | A restarted switch takes an older location | | [a power loss, or the loss of every other copy](switch-record-log.md#what-remains); the checker counts the latter as an exemption |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
-| [A restarted switch forgets the moves of a fill](bugs/filled-move-is-undone-by-restart.md) | `core/filled_move_is_undone_by_restart` | |
 | [A watch keeps an address that a restore has lost](bugs/watch-keeps-address-after-restore.md) | `core/watch_keeps_address_after_restore` | |
 | A rack that has returned shows as expired | | [found by reading](switch-record-log.md#what-remains) |
 | Every node restarts with a wrong wall clock | | the simulator restarts no rack process; [no node can tell](indistinguishable-histories.md) |

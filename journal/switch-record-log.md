@@ -94,7 +94,7 @@ Writes through `io_uring` or AIO would need no process, but the kernel awaits th
 - A power loss takes the moves of the last 30 s or so, and a crash those of one step.
 - If the newer location is lost on every reflector and the mesh is complete, the switch takes the older one until the rack announces the VM. That is most of the simulator's cases:
   the checker's exemption for them fell only from 21,141 to 19,633 in 400 dense seeds, so it is not narrowed.
-- A fill logs only the addresses that it has looked up, and the successors of logged tombstones.
+- A fill is logged by the pass that follows it, which takes 0.25 s per million addresses.
 - A switch that was stopped while an expired rack returned has an outdated mark. If every reflector then restarts while that rack's switches are absent, the rack shows as expired until one returns.
 - If the switches of a rack lose their disks together with every reflector, a rack that has missed a removal returns the subnet. **No design can tell** that from a subnet that was never removed.
 - [`restore_revives_vm_of_dead_switch`](bugs/restore-revives-vm-of-dead-switch.md) still fails.

@@ -59,11 +59,16 @@ func (s *Switch) logTable(joined *table.Segment) {
 	var everything table.Difference
 	for isDone := s.device.RecordLog == nil; !isDone; {
 		s.joinedRecords, isDone = everything.AppendNext(joined, s.joinedRecords[:0], 1)
-		for index := range s.joinedRecords {
-			if record := &s.joinedRecords[index]; s.isFloorCandidate(record) {
-				s.logAddress(record)
-			}
-		}
+		s.logInstalledRecords(s.joinedRecords)
 	}
 	s.logSuccessors(joined)
+}
+
+// logInstalledRecords logs the moves and withdrawals among records, a part of a joined or filled table.
+func (s *Switch) logInstalledRecords(records []fabric.Address) {
+	for index := 0; index < len(records) && s.device.RecordLog != nil; index++ {
+		if record := &records[index]; s.isFloorCandidate(record) {
+			s.logAddress(record)
+		}
+	}
 }

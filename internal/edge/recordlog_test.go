@@ -245,6 +245,20 @@ func TestLogKeepsNoTombstoneOfAnAddressThatTheTableHasAsLive(t *testing.T) {
 	}
 }
 
+func TestSwitchLogsTheMovesAndDeletionsOfAFill(t *testing.T) {
+	moved, deleted := remoteAddress, remoteAddress
+	moved.Mobility = 1
+	deleted.Withdraw(1, false)
+	for filled, expected := range map[fabric.Address]fabric.Address{moved: moved, deleted: deleted, remoteAddress: {}} {
+		f, log := newFillingFixture(), &memoryLog{}
+		f.edge.RestoreRecords(log, device.LoggedRecords{})
+		f.send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{filled}}, newAnswerEnd(testVNI))
+		if last := log.getLastEntry(filled.Key); last != expected {
+			t.Errorf("the last entry is %+v, expected %+v", last, expected)
+		}
+	}
+}
+
 func TestPrunedTombstoneIsCanceledInTheLog(t *testing.T) {
 	const watermark = fabric.Timestamp(time.Hour)
 	f, log, deleted := newConvergedFixture(t), &memoryLog{}, remoteAddress

@@ -220,7 +220,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.handshakes.Advance(now, &s.paths)
 	deadline = min(deadline, s.router.Advance(now))
 	s.releaseAwaitingFrames(now)
-	deadline = min(deadline, s.tenants.AdvanceScans(now))
+	deadline = min(deadline, s.tenants.AdvanceScans(now, s.logInstalledRecords))
 	s.forwarder.ReleaseHeld(now)
 	s.forwarder.ExpireMigrations(now)
 	deadline = min(deadline, s.paths.AdvanceEchoes(now, gracePeriod), s.forwarder.ContinueFloods(now), s.paths.AdvanceSearches(now))

@@ -7,4 +7,6 @@ The site then restarts in a partition, with every disk intact. The switch serves
 
 **Cause:** a join calls `logTable`, but `InstallFill` (`internal/edge/lookups.go`) only `logSuccessors`. [The log's design](../switch-record-log.md#what-remains) notes that, and no test or known issue did.
 
-**Not fixed.** **Test:** `core/filled_move_is_undone_by_restart`, an expected failure.
+**Fix:** the pass that follows a fill logs them. It runs in steps, while `logTable` would hold the loop for 50 ms per million addresses.
+
+**Tests:** `core/filled_move_is_undone_by_restart`, `TestSwitchLogsTheMovesAndDeletionsOfAFill`.

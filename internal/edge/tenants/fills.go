@@ -66,8 +66,8 @@ func (s *Set) deferChange(now fabric.Instant, tenant *Segment, key fabric.Key, p
 	return true
 }
 
-// AdvanceScans runs one step of the passes, and returns the next deadline.
-func (s *Set) AdvanceScans(now fabric.Instant) fabric.Instant {
+// AdvanceScans runs one step of the passes, and returns the next deadline. It calls onRecords with the records of that step.
+func (s *Set) AdvanceScans(now fabric.Instant, onRecords func([]fabric.Address)) fabric.Instant {
 	scans := &s.scans
 	if len(scans.tenants) == 0 {
 		return fabric.Never
@@ -87,7 +87,7 @@ func (s *Set) AdvanceScans(now fabric.Instant) fabric.Instant {
 				s.Observer.ObserveAddress(now, record.Key, record.Rack)
 			}
 		}
-		if isDone {
+		if onRecords(records); isDone {
 			index.scan, index.racks, scans.tenants = nil, nil, slices.Delete(scans.tenants, 0, 1)
 			s.Observer.ObserveSegment(now, tenant.VNI(), node.SegmentComplete)
 		}
