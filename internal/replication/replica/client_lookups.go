@@ -365,7 +365,7 @@ func (c *Client) resolveLookup(now fabric.Instant, l *lookup) {
 		}
 		partial.absent[l.key.mac] = struct{}{}
 	}
-	if l.record.Location() == fabric.NoRack {
+	if location, _ := imported.GetLocation(l.key.mac); location == fabric.NoRack {
 		c.config.Partial.RecordAbsence(now, fabric.Key{VNI: imported.VNI(), MAC: l.key.mac})
 	}
 }
