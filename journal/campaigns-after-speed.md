@@ -50,6 +50,8 @@ Each also fails at a7c49262, in about as many timing streams. All need a reflect
 | 881000226, 960100806 | 1.7 s | a reflector drops the old location of a VM that has moved, and serves before the route of its present rack |
 | 960101148 | 10 minutes | every newer copy is lost, and the [old disk counts as intact](bugs/restart-of-all-nodes-serves-empty-table.md), so nodes serve before the racks' routes have reached them |
 
+881000340 and 920001668 [had evidence](bugs/copy-of-old-disk-loses-its-evidence.md), and are fixed. [A later entry](remaining-wrong-answers.md) has the state of each.
+
 ## The last campaign
 
 At d1d727ca, from seed 961000000. [The manual](../docs/guarantees.md#known-violations) has the counts. Of the 40 late dense runs, 39 have `late_moves` and one `late_withdrawals`.
