@@ -224,7 +224,9 @@ func FuzzDecodeEntries(f *testing.F) {
 			}
 		}
 		suffix, _ := decodeEntries(intactSuffix)
-		expected.Addresses = slices.DeleteFunc(expected.Addresses, func(address fabric.Address) bool { return address.IsWithdrawn() && !slices.Contains(suffix.Addresses, address) })
+		expected.Addresses = slices.DeleteFunc(expected.Addresses, func(address fabric.Address) bool {
+			return address.IsWithdrawn() && !slices.Contains(suffix.Addresses, address)
+		})
 		var compacted bytes.Buffer
 		c := newCompaction(&compacted, math.MinInt64)
 		if err := errors.Join(c.addFile(bytes.NewReader(data), len(data)), c.finish()); err != nil {
