@@ -6,20 +6,9 @@ The macvlan has rp_filter=2. Another guest has the other host address of its /30
 import time
 
 from harness.fabric import run_scenario
+from harness.guest_devices import MacvlanGuest
 from harness.guests import Guest, receive_all
 from harness.system import require_condition
-
-
-class MacvlanGuest(Guest):
-    """A Guest whose eth0 is a macvlan on eth0 of parent."""
-
-    def __init__(self, fabric, number, parent):
-        self.parent = parent
-        super().__init__(fabric, number)
-
-    def create_device(self):
-        self.parent.run_command(f"ip link add link eth0 name macvlan0 netns {self.get_namespace_path()} type macvlan mode bridge")
-        self.run_command("ip link set macvlan0 name eth0")
 
 
 def check_product(fabric, is_control):

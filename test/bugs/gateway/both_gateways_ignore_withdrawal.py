@@ -11,10 +11,10 @@ import socket
 import time
 
 from harness.fabric import run_scenario
-from harness.guests import Guest
-from harness.speaker import Speaker, describe_vtep, encode_mac_route, encode_mobility
+from harness.speaker import encode_mac_route, encode_mobility
 from harness.system import require_condition, start_thread
-from harness.thirdparty import enable_vxlan, record_locations
+from harness.thirdparty import record_locations
+from harness.two_gateways import connect_speakers
 
 HOST_MAC, HOST_IP = "02:00:00:00:05:05", "192.168.0.55"
 FIRST_ROUTE = encode_mac_route("192.0.2.20", HOST_MAC)
@@ -38,13 +38,7 @@ def set_corked(speaker, is_corked):
 
 
 def check_product(fabric, is_control):
-    fabric.build_configs({1: [1, 2]}, reflector_count=2, gateway={"segments": [100], "vteps": [describe_vtep(20), describe_vtep(21)]})
-    enable_vxlan(fabric)
-    fabric.start_nodes()
-    Guest(fabric, 1).attach_and_wait(1)
-    sessions = {(number, reflector): Speaker(number, reflector) for number in (20, 21) for reflector in (1, 2)}
-    for speaker in sessions.values():
-        speaker.advertise_flooding()
+    sessions = connect_speakers(fabric)
     start_keepalives(sessions.values())
     time.sleep(3)
 

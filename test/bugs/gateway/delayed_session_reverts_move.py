@@ -9,10 +9,10 @@ import queue
 import time
 
 from harness.fabric import run_scenario
-from harness.guests import Guest
-from harness.speaker import Speaker, describe_vtep, encode_mac_route, encode_mobility
+from harness.speaker import encode_mac_route, encode_mobility, start_keepalives
 from harness.system import require_condition, start_thread
-from harness.thirdparty import enable_vxlan, record_locations
+from harness.thirdparty import record_locations
+from harness.two_gateways import connect_speakers
 
 HOST_MAC = "02:00:00:00:05:05"
 OLD_ROUTE, NEW_ROUTE = encode_mac_route("192.0.2.20", HOST_MAC), encode_mac_route("192.0.2.21", HOST_MAC)
@@ -32,25 +32,8 @@ def delay_messages(speaker, delay):
     start_thread(send_pending)
 
 
-def start_keepalives(speakers, interval):
-    def send_keepalives():
-        while True:
-            time.sleep(interval)
-            for speaker in speakers:
-                with contextlib.suppress(OSError):
-                    speaker.send_message(4, b"")
-
-    start_thread(send_keepalives)
-
-
 def check_product(fabric, is_control):
-    fabric.build_configs({1: [1, 2]}, reflector_count=2, gateway={"segments": [100], "vteps": [describe_vtep(20), describe_vtep(21)]})
-    enable_vxlan(fabric)
-    fabric.start_nodes()
-    Guest(fabric, 1).attach_and_wait(1)
-    sessions = {(number, reflector): Speaker(number, reflector) for number in (20, 21) for reflector in (1, 2)}
-    for speaker in sessions.values():
-        speaker.advertise_flooding()
+    sessions = connect_speakers(fabric)
     start_keepalives(sessions.values(), 1)
     for reflector in (1, 2):
         sessions[20, reflector].advertise_routes(OLD_ROUTE)

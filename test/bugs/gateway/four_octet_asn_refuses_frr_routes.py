@@ -3,22 +3,12 @@
 
 --control keeps the AS number 65000.
 """
-import pathlib
-
 from harness.fabric import run_scenario
 from harness.guests import Guest, measure_first_delivery
 from harness.system import require_condition, wait_until
-from harness.testbed import ASN
-from harness.thirdparty import BridgedHost, FRRSwitch, build_underlay, send_gratuitous_arp
+from harness.thirdparty import BridgedHost, FRRSwitchInFabricAS, build_underlay, send_gratuitous_arp
 
 FOUR_OCTET_ASN = 4200000001
-
-
-class FRRSwitchInFabricAS(FRRSwitch):
-    def start_daemon(self, program):
-        path = pathlib.Path(self.directory, "bgpd.conf")
-        path.write_text(path.read_text().replace(str(ASN), str(self.fabric.configs["reflector-1"]["asn"])))
-        super().start_daemon(program)
 
 
 def check_product(fabric, is_control):

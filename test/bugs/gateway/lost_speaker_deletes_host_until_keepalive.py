@@ -4,38 +4,20 @@
 VTEPs 20 and 21 advertise one host with equal MAC Mobility numbers. reflector-1 loses its session to 21. VTEP 20 then withdraws its route,
 and reflector-2 gets that 20 ms after reflector-1. Speakers send a KEEPALIVE every 30 s. --control keeps the session.
 """
-import contextlib
 import time
 
 from harness.fabric import run_scenario
-from harness.guests import Guest
-from harness.speaker import Speaker, describe_vtep, encode_mac_route
-from harness.system import require_condition, start_thread
-from harness.thirdparty import enable_vxlan, record_locations
+from harness.speaker import encode_mac_route, start_keepalives
+from harness.system import require_condition
+from harness.thirdparty import record_locations
+from harness.two_gateways import connect_speakers
 
 HOST_MAC = "02:00:00:00:05:05"
 OLD_ROUTE, NEW_ROUTE = encode_mac_route("192.0.2.20", HOST_MAC), encode_mac_route("192.0.2.21", HOST_MAC)
 
 
-def start_keepalives(speakers, interval):
-    def send_keepalives():
-        while True:
-            time.sleep(interval)
-            for speaker in speakers:
-                with contextlib.suppress(OSError):
-                    speaker.send_message(4, b"")
-
-    start_thread(send_keepalives)
-
-
 def check_product(fabric, is_control):
-    fabric.build_configs({1: [1, 2]}, reflector_count=2, gateway={"segments": [100], "vteps": [describe_vtep(20), describe_vtep(21)]})
-    enable_vxlan(fabric)
-    fabric.start_nodes()
-    Guest(fabric, 1).attach_and_wait(1)
-    sessions = {(number, reflector): Speaker(number, reflector) for number in (20, 21) for reflector in (1, 2)}
-    for speaker in sessions.values():
-        speaker.advertise_flooding()
+    sessions = connect_speakers(fabric)
     start_keepalives(sessions.values(), 30)
     for (number, _), speaker in sessions.items():
         speaker.advertise_routes(OLD_ROUTE if number == 20 else NEW_ROUTE)

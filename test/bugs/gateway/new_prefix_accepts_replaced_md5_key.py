@@ -1,32 +1,7 @@
 #!/usr/bin/env python3
 """O20: a new prefix of allow waits for the restart that a replaced TCP-MD5 key needs. --control puts the new key in another key_file."""
-import contextlib
-import socket
-import struct
-
 from harness.deployment import require_condition, run_scenario
-
-TCP_MD5SIG = 14
-REFLECTOR_IP, OLD_KEY = "127.0.10.1", "old-key"
-KEEPALIVE = b"\xff" * 16 + b"\x00\x13\x04"
-
-
-def can_open_session(source):
-    """Return whether a speaker at source, which signs with OLD_KEY, gets a KEEPALIVE."""
-    capabilities = bytes.fromhex("010400190046" "4104") + struct.pack("!I", 65000)
-    body = struct.pack("!BHH", 4, 65000, 0) + socket.inet_aton("192.0.2.20") + bytes([len(capabilities) + 2, 2, len(capabilities)]) + capabilities
-    peer = struct.pack("HH4s", socket.AF_INET, 0, socket.inet_aton(REFLECTOR_IP))
-    received = b""
-    with socket.socket() as connection:
-        connection.setsockopt(socket.IPPROTO_TCP, TCP_MD5SIG, struct.pack("128sHHI80s", peer, 0, len(OLD_KEY), 0, OLD_KEY.encode()))
-        connection.bind((source, 0))
-        connection.settimeout(2)
-        with contextlib.suppress(OSError):
-            connection.connect((REFLECTOR_IP, 1790))
-            connection.sendall(b"\xff" * 16 + struct.pack("!HB", 19 + len(body), 1) + body)
-            while KEEPALIVE not in received and (data := connection.recv(65536)):
-                received += data
-    return KEEPALIVE in received
+from harness.md5_keys import OLD_KEY, can_open_session
 
 
 def check_product(deployment, is_control):

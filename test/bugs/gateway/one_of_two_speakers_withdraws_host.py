@@ -4,27 +4,15 @@
 Both speakers advertise the host. reflector-1 loses speaker 21, and then speaker 20 withdraws the route at both reflectors.
 Speakers send a KEEPALIVE every 30 s. --control keeps the session.
 """
-import contextlib
 import time
 
 from harness.fabric import run_scenario
 from harness.guests import Guest
-from harness.speaker import Speaker, describe_vtep, encode_mac_route
-from harness.system import require_condition, start_thread
+from harness.speaker import Speaker, describe_vtep, encode_mac_route, start_keepalives
+from harness.system import require_condition
 from harness.thirdparty import enable_vxlan, record_locations
 
 HOST_MAC = "02:00:00:00:05:05"
-
-
-def start_keepalives(speakers, interval):
-    def send_keepalives():
-        while True:
-            time.sleep(interval)
-            for speaker in speakers:
-                with contextlib.suppress(OSError):
-                    speaker.send_message(4, b"")
-
-    start_thread(send_keepalives)
 
 
 def check_product(fabric, is_control):

@@ -4,13 +4,12 @@
 The two reflectors are cut off from each other, but not from the switches or speakers. The speakers' sessions to reflector-1 close and reopen.
 Each speaker sends its type 3 route, and its per-ES route 2 s later. --control omits the partition.
 """
-import contextlib
 import time
 
 from harness.fabric import run_scenario
 from harness.guests import Guest
-from harness.speaker import Speaker, describe_vtep, encode_discovery_route, encode_mac_route
-from harness.system import require_condition, start_thread
+from harness.speaker import Speaker, describe_vtep, encode_discovery_route, encode_mac_route, start_keepalives
+from harness.system import require_condition
 from harness.thirdparty import apply_nftables, enable_vxlan
 
 HOST_MAC = "02:00:00:00:05:05"
@@ -19,17 +18,6 @@ ESI = "00:11:22:33:44:55:66:77:88:99"
 
 def advertise_segment(speaker):
     speaker.advertise_routes(encode_discovery_route(speaker.router_id, ESI), encode_mac_route(speaker.router_id, HOST_MAC, esi=ESI))
-
-
-def start_keepalives(speakers, interval):
-    def send_keepalives():
-        while True:
-            time.sleep(interval)
-            for speaker in speakers:
-                with contextlib.suppress(OSError):
-                    speaker.send_message(4, b"")
-
-    start_thread(send_keepalives)
 
 
 def check_product(fabric, is_control):

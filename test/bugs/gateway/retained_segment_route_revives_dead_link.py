@@ -4,30 +4,18 @@
 VTEP 20 has the speakers 20 and 22, with graceful restart. reflector-1 loses speaker 22. The link of VTEP 20 then fails, and both speakers
 withdraw its per-ES route on every remaining session. Speakers send a KEEPALIVE every 30 s. --control keeps the session.
 """
-import contextlib
 import time
 
 from harness.fabric import run_scenario
 from harness.frames import pack_hex
 from harness.guests import Guest
-from harness.speaker import Speaker, describe_vtep, encode_discovery_route, encode_mac_route
-from harness.system import require_condition, start_thread
+from harness.speaker import Speaker, describe_vtep, encode_discovery_route, encode_mac_route, start_keepalives
+from harness.system import require_condition
 from harness.thirdparty import enable_vxlan
 
 HOST_MAC = "02:00:00:00:05:05"
 ESI = "00:11:22:33:44:55:66:77:88:99"
 GRACEFUL_RESTART = pack_hex("4006" "0078" "00194680")
-
-
-def start_keepalives(speakers, interval):
-    def send_keepalives():
-        while True:
-            time.sleep(interval)
-            for speaker in speakers:
-                with contextlib.suppress(OSError):
-                    speaker.send_message(4, b"")
-
-    start_thread(send_keepalives)
 
 
 def check_product(fabric, is_control):

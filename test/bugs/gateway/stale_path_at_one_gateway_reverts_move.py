@@ -4,30 +4,18 @@
 VTEP 20 advertises a host with MAC Mobility 0, and VTEP 21 with 1. reflector-1 loses its session to 21, and marks that path LLGR_STALE
 after 2 s. reflector-2 keeps the live path. Speakers send a KEEPALIVE every 30 s. --control keeps the session.
 """
-import contextlib
 import time
 
 from harness.fabric import run_scenario
 from harness.guests import Guest
-from harness.speaker import EVPN_FAMILY, Speaker, describe_vtep, encode_mac_route, encode_mobility
-from harness.system import require_condition, start_thread
+from harness.speaker import EVPN_FAMILY, Speaker, describe_vtep, encode_mac_route, encode_mobility, start_keepalives
+from harness.system import require_condition
 from harness.thirdparty import enable_vxlan, record_locations
 
 HOST_MAC = "02:00:00:00:05:05"
 OLD_ROUTE, NEW_ROUTE = encode_mac_route("192.0.2.20", HOST_MAC), encode_mac_route("192.0.2.21", HOST_MAC)
 GRACEFUL_RESTART = b"\x40\x06\x00\x02" + EVPN_FAMILY + b"\x80"
 LONG_LIVED_RESTART = b"\x47\x07" + EVPN_FAMILY + b"\x80" + (3600).to_bytes(3, "big")
-
-
-def start_keepalives(speakers, interval):
-    def send_keepalives():
-        while True:
-            time.sleep(interval)
-            for speaker in speakers:
-                with contextlib.suppress(OSError):
-                    speaker.send_message(4, b"")
-
-    start_thread(send_keepalives)
 
 
 def check_product(fabric, is_control):

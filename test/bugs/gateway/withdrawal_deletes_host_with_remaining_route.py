@@ -5,38 +5,19 @@ Hosts on an Ethernet segment that gateway.ethernet_segments does not list are ad
 the tie. VTEP 20 withdraws them 0.3 s later, and reflector-2 gets that 50 ms after reflector-1. Speakers send a KEEPALIVE every 30 s.
 --control waits 2 s before the withdrawal.
 """
-import contextlib
 import time
 
 from harness.fabric import run_scenario
-from harness.guests import Guest
-from harness.speaker import Speaker, describe_vtep, encode_mac_route
-from harness.system import require_condition, start_thread
-from harness.thirdparty import enable_vxlan
+from harness.speaker import encode_mac_route, start_keepalives
+from harness.system import require_condition
+from harness.two_gateways import connect_speakers
 
 ESI = "00:11:22:33:44:55:66:77:88:99"
 MACS = [f"02:00:00:00:05:{number:02x}" for number in range(100)]
 
 
-def start_keepalives(speakers, interval):
-    def send_keepalives():
-        while True:
-            time.sleep(interval)
-            for speaker in speakers:
-                with contextlib.suppress(OSError):
-                    speaker.send_message(4, b"")
-
-    start_thread(send_keepalives)
-
-
 def check_product(fabric, is_control):
-    fabric.build_configs({1: [1, 2]}, reflector_count=2, gateway={"segments": [100], "vteps": [describe_vtep(20), describe_vtep(21)]})
-    enable_vxlan(fabric)
-    fabric.start_nodes()
-    Guest(fabric, 1).attach_and_wait(1)
-    sessions = {(number, reflector): Speaker(number, reflector) for number in (20, 21) for reflector in (1, 2)}
-    for speaker in sessions.values():
-        speaker.advertise_flooding()
+    sessions = connect_speakers(fabric)
     start_keepalives(sessions.values(), 30)
     for number in (21, 20):
         time.sleep(2)

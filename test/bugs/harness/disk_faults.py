@@ -125,3 +125,14 @@ class RackMachine:
         """An orderly shutdown, which empties the runtime directory as it does /run."""
         self.fabric.stop_node("rack-1", signal.SIGTERM)
         shutil.rmtree(self.runtime_directory)
+
+
+@contextlib.contextmanager
+def mount_nested_disk(image_directory, directory):
+    os.mkdir(directory)
+    run_command(f"mkfs.ext4 -q -b 4096 -m 0 {image_directory}/nested.img 9M")
+    run_command(f"mount -o loop,commit=60 {image_directory}/nested.img {directory}")
+    try:
+        yield
+    finally:
+        run_command(f"umount --lazy {directory}")

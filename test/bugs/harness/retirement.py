@@ -3,6 +3,7 @@
 import time
 
 from harness.deployment import require_condition
+from harness.fabric import format_mac
 from harness.tap_guests import Guest
 from harness.testbed import VNI
 
@@ -51,3 +52,29 @@ def check_isolation(fabric, former_guest, former_mac, next_guest):
     counts = [sum(sender.can_reach(receiver) for _ in range(20)) for sender, receiver in ((former_guest, next_guest), (next_guest, former_guest))]
     fabric.check_equal("datagrams from the former tenant to the next, and back", counts, [0, 0])
     fabric.check_equal("rack of the VM without a device", fabric.get_rack(former_mac), None)
+
+
+def readd_retired_rack(fabric, is_control):
+    """Retire rack 3, delete its VM elsewhere, and add a new rack to the inventory: 3, or 4 with is_control. Return the VM's MAC."""
+    fabric.build_inventory({1: [1], 2: [2]}, tombstone_retention="2s")
+    racks = fabric.inventory["rack_processes"][0]["racks"]
+    racks.append({"id": 3, "switches": ["leaf-1"]})
+    fabric.write_inventory()
+    fabric.start_fabric()
+    mac = format_mac(1)
+    fabric.run_evpn(f"vm attach -i inventory.yaml --rack 3 --vni {VNI} --mac {mac} --ip 10.1.0.1 --managed", 0, True)
+    fabric.stop_nodes("racks-1")
+    time.sleep(2)
+    fabric.run_evpn("retire --rack 3 -i inventory.yaml")
+    require_condition(lambda: fabric.get_rack(mac) is None, "the retirement has withdrawn the address")
+    fabric.attach_vm(2, 1)
+    fabric.detach_vm(2, mac)
+    fabric.install_nodes("racks-1")
+    fabric.start_nodes("racks-1")
+    fabric.wait_until_settled()
+    fabric.run_evpn("config apply -i inventory.yaml", 0)
+    require_condition(lambda: not fabric.call_api("rr-1", "address", {"vni": VNI, "mac": mac}), "the tombstone is collected", 30)
+
+    racks[-1]["id"] = 4 if is_control else 3
+    fabric.write_inventory()
+    return mac

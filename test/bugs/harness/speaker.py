@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 import threading
+import time
 
 from harness.frames import pack_hex, pack_ip
 from harness.system import require_condition, start_thread
@@ -147,3 +148,14 @@ class Speaker:
 def describe_vtep(number, **settings):
     """Return the gateway.vteps entry of Speaker(number), with the rack ID 900 + number."""
     return {"address": f"192.0.2.{number}", "rack": 900 + number, "sources": ["127.0.3.0/24"], **settings}
+
+
+def start_keepalives(speakers, interval):
+    def send_keepalives():
+        while True:
+            time.sleep(interval)
+            for speaker in speakers:
+                with contextlib.suppress(OSError):
+                    speaker.send_message(4, b"")
+
+    start_thread(send_keepalives)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import pathlib
 import socket
 import struct
 import subprocess
@@ -11,7 +12,7 @@ import time
 from harness.frames import BROADCAST_MAC, encode_arp, encode_frame
 from harness.guests import Guest
 from harness.system import CLONE_NEWNET, call_libc, require_condition, run_command
-from harness.testbed import VNI
+from harness.testbed import ASN, VNI
 
 FRR_DIRECTORIES = ("/usr/lib/frr", "/usr/libexec/frr")
 
@@ -181,3 +182,10 @@ def record_locations(fabric, mac, name, duration):
             changes.append((round(elapsed, 2), rack))
         time.sleep(0.005)
     return changes
+
+
+class FRRSwitchInFabricAS(FRRSwitch):
+    def start_daemon(self, program):
+        path = pathlib.Path(self.directory, "bgpd.conf")
+        path.write_text(path.read_text().replace(str(ASN), str(self.fabric.configs["reflector-1"]["asn"])))
+        super().start_daemon(program)

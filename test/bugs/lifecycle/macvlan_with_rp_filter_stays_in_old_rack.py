@@ -6,20 +6,9 @@ The macvlan is in bridge mode, in a network namespace with rp_filter=2 and no de
 import time
 
 from harness.fabric import run_scenario
+from harness.guest_devices import MacvlanGuest
 from harness.guests import Guest
 from harness.system import require_condition, wait_until
-
-
-class MacvlanGuest(Guest):
-    """A Guest whose eth0 is a macvlan on eth0 of parent."""
-
-    def __init__(self, fabric, number, parent):
-        self.parent = parent
-        super().__init__(fabric, number)
-
-    def create_device(self):
-        self.parent.run_command(f"ip link add link eth0 name macvlan0 netns {self.get_namespace_path()} type macvlan mode bridge")
-        self.run_command("ip link set macvlan0 name eth0")
 
 
 def check_product(fabric, is_control):

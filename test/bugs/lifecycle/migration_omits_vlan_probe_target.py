@@ -4,32 +4,12 @@
 One guest is attached with --ip. The other has used an untagged IP at boot, and has removed it. A thread emulates each VLAN device.
 --control omits the migration.
 """
-import struct
 import time
 
 from harness.fabric import run_scenario
-from harness.frames import BROADCAST_MAC, encode_arp, encode_frame, pack_ip
+from harness.frames import BROADCAST_MAC, encode_arp, encode_frame
+from harness.guest_devices import start_vlan_device
 from harness.guests import Guest
-from harness.system import start_thread
-
-VLAN_ID = 7
-TAGGED_ARP_TYPE = struct.pack("!HH", VLAN_ID, 0x806)
-
-
-def start_vlan_device(guest):
-    capture = guest.open_packet_socket()
-    capture.setsockopt(263, 8, 1)  # SOL_PACKET, PACKET_AUXDATA: the kernel moves the tag to tp_vlan_tci.
-
-    def answer_tagged_requests():
-        reply = encode_arp(2, guest.mac, guest.ip, guest.ip)
-        while True:
-            frame, control_messages, _, _ = capture.recvmsg(2000, 100)
-            has_tag = struct.unpack_from("H", control_messages[0][2], 16)[0] == VLAN_ID
-            if has_tag and frame[12:14] == b"\x08\x06" and frame[21] == 1 and frame[38:42] == pack_ip(guest.ip):
-                guest.send_frame(encode_frame(frame[22:28].hex(), guest.mac, 0x8100, TAGGED_ARP_TYPE + reply[:18] + frame[22:32]))
-
-    start_thread(answer_tagged_requests)
-    guest.send_frame(encode_frame(BROADCAST_MAC, guest.mac, 0x8100, TAGGED_ARP_TYPE + encode_arp(1, guest.mac, guest.ip, guest.ip)))
 
 
 def check_product(fabric, is_control):

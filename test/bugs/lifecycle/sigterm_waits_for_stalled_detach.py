@@ -3,27 +3,13 @@
 
 Writes to the page cache of data_dir succeed. The detached VM has no device. --control omits the detach.
 """
-import contextlib
-import os
 import time
 
-from harness.disk_faults import freeze_disk, mount_disk
+from harness.disk_faults import freeze_disk, mount_disk, mount_nested_disk
 from harness.fabric import run_scenario
 from harness.guests import Guest, InterfaceGuest
-from harness.system import run_command
 
 MAC = "02:00:00:00:00:0a"
-
-
-@contextlib.contextmanager
-def mount_nested_disk(image_directory, directory):
-    os.mkdir(directory)
-    run_command(f"mkfs.ext4 -q -b 4096 -m 0 {image_directory}/nested.img 9M")
-    run_command(f"mount -o loop,commit=60 {image_directory}/nested.img {directory}")
-    try:
-        yield
-    finally:
-        run_command(f"umount --lazy {directory}")
 
 
 def check_product(fabric, is_control):

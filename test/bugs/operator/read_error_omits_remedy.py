@@ -3,33 +3,14 @@
 
 Each read and sync of the write-ahead log of rr-1 fails with EIO. --control fails only the syncs.
 """
-import glob
-import os
-import signal
-import subprocess
-import time
-
 from harness.deployment import run_scenario
 from harness.release import get_vm_state
+from harness.storage import attach_during_read_errors
 from harness.system import wait_until
 
 
 def check_product(deployment, is_control):
-    deployment.build_inventory({1: [1, 2]})
-    deployment.start_fabric()
-    deployment.attach_vm(1, 1)
-    # After a restart the log has a name that a new store does not use.
-    deployment.stop_nodes("rr-1", signal_number=signal.SIGTERM)
-    deployment.start_nodes("rr-1")
-    deployment.wait_until_settled()
-    deployment.attach_vm(1, 2)
-    store_path = deployment.get_path("state/rr-1/format-2")
-    calls = "fsync,fdatasync" + ("" if is_control else ",read,pread64")
-    deployment.processes["strace"] = subprocess.Popen([
-        "strace", "-q", "-f", "-o", os.devnull, "-P", max(glob.glob(store_path + "/*.log")), "-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO",
-        "-p", str(deployment.processes["rr-1"].pid)])
-    time.sleep(1)
-    mac = deployment.attach_vm(1, 3, should_wait=False)
+    store_path, mac = attach_during_read_errors(deployment, is_control)
 
     def has_remedy():
         return "if the I/O error persists" in deployment.read_file("rr-1.log") + str(deployment.get_status("rr-1"))

@@ -3,23 +3,11 @@
 
 A packet filter drops the TCP segments of reflector-3, and later those of over 800 bytes from switch-4. --control drops all their packets.
 """
-import signal
-import time
-
+from harness.blocked_recoveries import check_restart
 from harness.fabric import format_ip, format_mac, run_scenario
 from harness.system import wait_until
 
-RECOVERY_TIMEOUT_SECONDS = 12
 VM_COUNT = 150
-
-
-def check_restart(fabric, name):
-    fabric.stop_node(name, signal.SIGTERM)
-    fabric.start_node(name)
-    start = time.monotonic()
-    is_serving = wait_until(lambda: fabric.has_status(name, "serving"), RECOVERY_TIMEOUT_SECONDS, 0.05)
-    fabric.check_true(f"{name} serves after its restart", is_serving,
-                      f"serving={bool(is_serving)} after {time.monotonic() - start:.1f} s, reasons={fabric.get_status(name).get('reasons')}")
 
 
 def check_product(fabric, is_control):

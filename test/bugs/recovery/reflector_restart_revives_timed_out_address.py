@@ -6,27 +6,13 @@ failed, and the lower number times out. reflector-2 then restarts with its disk,
 """
 import time
 
-from harness.recovery import MAC, REFLECTORS, Observer, run_scenario
+from harness.recovery import Observer, run_scenario
 from harness.system import require_condition
+from harness.timeouts import time_out_lower_number
 
 
 def check_scenario(fabric, is_control):
-    fabric.start_default_topology(address_timeout="6s")
-    fabric.attach_durably(1, managed=True)
-    for number in (1, 2):
-        fabric.copy_disk(number)
-    fabric.call_vm(1, "detach", MAC)
-    fabric.attach_durably(1, managed=True)
-    sequence = fabric.get_address(MAC)["sequence"]
-    require_condition(lambda: fabric.get_address(MAC, "switch-3")["sequence"] == sequence, f"switch-3 has the sequence {sequence}")
-
-    fabric.drop_packets("sessions", ["switch-3"], REFLECTORS)
-    fabric.stop_nodes("rack-1", "switch-1")
-    fabric.stop_reflectors(keeps_disks=False)
-    time.sleep(0.5)
-    fabric.start_without_waiting(*REFLECTORS, "switch-1")
-    fabric.require_rack("reflector-1", 1)
-    require_condition(lambda: all(fabric.get_rack(MAC, name) is None for name in REFLECTORS), f"timeout of {MAC}", 30)
+    time_out_lower_number(fabric)
     if not is_control:
         fabric.stop_node("reflector-2")
         fabric.start_node("reflector-2")

@@ -9,33 +9,12 @@ restores them. Neither the retirement nor any command deletes them. --control gi
 """
 import time
 
-from harness.deployment import require_condition, run_scenario
-from harness.fabric import format_mac
-from harness.testbed import VNI
+from harness.deployment import run_scenario
+from harness.retirement import readd_retired_rack
 
 
 def check_product(fabric, is_control):
-    fabric.build_inventory({1: [1], 2: [2]}, tombstone_retention="2s")
-    racks = fabric.inventory["rack_processes"][0]["racks"]
-    racks.append({"id": 3, "switches": ["leaf-1"]})
-    fabric.write_inventory()
-    fabric.start_fabric()
-    mac = format_mac(1)
-    fabric.run_evpn(f"vm attach -i inventory.yaml --rack 3 --vni {VNI} --mac {mac} --ip 10.1.0.1 --managed", 0, True)
-    fabric.stop_nodes("racks-1")
-    time.sleep(2)
-    fabric.run_evpn("retire --rack 3 -i inventory.yaml")
-    require_condition(lambda: fabric.get_rack(mac) is None, "the retirement has withdrawn the address")
-    fabric.attach_vm(2, 1)
-    fabric.detach_vm(2, mac)
-    fabric.install_nodes("racks-1")
-    fabric.start_nodes("racks-1")
-    fabric.wait_until_settled()
-    fabric.run_evpn("config apply -i inventory.yaml", 0)
-    require_condition(lambda: not fabric.call_api("rr-1", "address", {"vni": VNI, "mac": mac}), "the tombstone is collected", 30)
-
-    racks[-1]["id"] = 4 if is_control else 3
-    fabric.write_inventory()
+    mac = readd_retired_rack(fabric, is_control)
     fabric.run_evpn("config apply -i inventory.yaml", 0)
     fabric.wait_until_settled()
     time.sleep(5)

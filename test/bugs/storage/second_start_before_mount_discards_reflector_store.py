@@ -7,47 +7,20 @@ mount, each reflector moves its intact store to corrupt/, and writes its empty t
 Cause: Store.openForCommits (internal/sys/store/store.go) keeps a database only if its commit number exceeds restoredNumber. The first
 start has numbered the commits of the empty store from the wall clock, so the second has restored a higher one. --control omits the restart.
 """
-import signal
 import time
 
-from harness.deployment import require_condition, run_scenario
-from harness.routed import add_network, list_subnet_vnis
-from harness.storage import mount_large_disk
-from harness.system import run_command
+from harness.deployment import run_scenario
+from harness.late_mounts import check_stores_after_restart, mount_disks, restart_nodes, start_nodes, stop_and_unmount
 
 
 def check_product(fabric, is_control):
-    def mount_disks():
-        for disk in disks:
-            run_command(f"mount -o loop {disk}.img {disk}")
-
-    def start_nodes():
-        fabric.start_nodes(*names)
-        require_condition(lambda: all(fabric.get_status(name).get("serving") or fabric.processes[name].poll() for name in reflectors), "the reflectors serve or have exited", 30)
-
-    reflectors = ["rr-1", "rr-2"]
-    disks = [fabric.cleanups.enter_context(mount_large_disk(fabric.get_path("state", name))) for name in reflectors]
-    fabric.build_inventory({1: [1], 2: [2]})
-    fabric.start_fabric()
-    add_network(fabric, "blue", 5001, [101])
-    mac = fabric.attach_vm(1, 1)
-    fabric.stop_nodes(*fabric.list_nodes())
-    for disk in disks:
-        run_command(f"umount {disk}")
-    names = [*reflectors, "leaf-1", "leaf-2", "racks-2"]
-    start_nodes()
+    disks, mac = stop_and_unmount(fabric)
+    start_nodes(fabric)
     if not is_control:
         time.sleep(3)
-        fabric.stop_nodes(*names, signal_number=signal.SIGTERM)
-        start_nodes()
-    mount_disks()
-    time.sleep(5)
-    fabric.stop_nodes(*names, signal_number=signal.SIGTERM)
-    start_nodes()
-    time.sleep(3)
-    for name in reflectors:
-        fabric.check_equal(f"subnets on {name}", list_subnet_vnis(fabric, name), {"blue": [101]})
-        fabric.check_equal(f"rack of the durable VM on {name}", fabric.get_rack(mac, name), 1)
+        restart_nodes(fabric)
+    mount_disks(disks)
+    check_stores_after_restart(fabric, mac)
 
 
 run_scenario(check_product)
