@@ -4,7 +4,7 @@ A review of 0.4 by a model found checks that passed whatever they saw. [Another 
 
 ## The black-box run
 
-It asserted 8 counters in one sealed run, which cannot see a hop. It now asserts all but the deadlines, with and without sealing, and runs the checker's self-test. That adds about a minute.
+It asserted 8 counters in one sealed run, which cannot see a hop. It now asserts all but the deadlines and `migrant_duplicates`, with and without sealing, which adds half a minute. The checker's self-test runs on a saved record.
 
 | mutant | violations of the new run | any of the former 8 counters |
 |---|---|---|
@@ -22,9 +22,9 @@ It asserted 8 counters in one sealed run, which cannot see a hop. It now asserts
 | 7 self-tests | 7 | |
 | a self-test beside a second harness | | 6 of its 34 corruptions added no violation, because the record already had them |
 
-So below 8 cores `smoke` waits longer for convergence, only prints `migrant_duplicates`, and omits the self-test.
+So `smoke` waits 2 minutes longer for convergence and only prints `migrant_duplicates`, and the self-test of CI has a saved record. My first version did that only below 8 cores, but a reviewer (a model) objected that a large host can be noisy too.
 
-The records of two of those self-tests had violations, which CI does not assert there. One had three steered final broadcasts. In the other, an unmanaged guest's address timed out after 3 s during its migration, and reached its new rack after 4.1 s.
+The records of two of those self-tests had violations. One had three steered final broadcasts. In the other, an unmanaged guest's address timed out after 3 s during its migration, and reached its new rack after 4.1 s.
 The times fit a `vm activate` that waited that long, so that the old stay rightly timed out. That is inferred: the record was not kept.
 
 ## Listed scripts

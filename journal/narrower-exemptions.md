@@ -32,7 +32,7 @@ Each rule has a corruption in `--self-test`, which must add a violation.
 |---|---|---|
 | a flow of an on-demand switch | exempt while any switch of its rack missed any one reflector | only at an ingress without a reflector, whose process has never delivered that flow |
 | `--no-deadlines` and `--overload` | also turned off `isolated_drops` of frames, a branch of `lost_addresses`, and a part of `wrong_states` | `isolated_drops` counts. So does a row that a restarted process lacks. A row that a process has never had is `late_moves`, and a state that is still the earlier one after 3 s is `late_states`; both show as `waived_*` |
-| convergence | 15 s after an overload; 2 minutes with `--no-deadlines` | the promised time. Only `--saturated-host` keeps the 2 minutes |
+| convergence | 15 s after an overload; 2 minutes with `--no-deadlines` | the promised time. Only `--saturated-host`, which CI uses, keeps the 2 minutes |
 | a call that fails with `storage_failed` | repeated in silence | repeated, and counted as `late_calls` |
 | a frame for a migrating guest | exempt after a fault anywhere: 95% of the frames of CI's seed | only after a fault on its path: 67%. None of the others was lost in seven runs with idle cores |
 
