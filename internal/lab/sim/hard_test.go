@@ -94,11 +94,10 @@ func TestOneMACAliveOnTwoRacks(t *testing.T) {
 					}
 				}
 			}
-			// A switch whose sibling has often reclaimed first reaches the longest backoff only after 20 s.
 			s.runFor(40 * time.Second)
 			middleCount := len(s.listLocations(s.layout.Reflectors[0], twin))
 			s.runFor(40 * time.Second)
-			if lateCount := len(s.listLocations(s.layout.Reflectors[0], twin)) - middleCount; earlyCount > 2+4*9 || middleCount > 2+4*(9+5) || lateCount > 4*5 {
+			if lateCount := len(s.listLocations(s.layout.Reflectors[0], twin)) - middleCount; earlyCount > 2+4*9 || middleCount-earlyCount > 4*5 || lateCount > 4*5 {
 				t.Errorf("the address changed %d times in the first 20 s, %d times in the first 60 s and %d times in the next 40 s", earlyCount, middleCount, lateCount)
 			}
 			if !slices.ContainsFunc(s.layout.Switches, func(target topology.Node) bool { return s.getSwitchStatus(target).DuplicateCount == 1 }) {
