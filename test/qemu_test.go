@@ -3,12 +3,14 @@ package test
 import (
 	"bytes"
 	"crypto/rand"
+	"flag"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +19,8 @@ import (
 	"bilvane.example/evpn/api"
 	"bilvane.example/evpn/api/fabric"
 )
+
+var qemuRoundTripCount = flag.Int("qemu-round-trips", 1, "how often TestQEMUGuestGetsLeaseAndMigrates moves its guest into the client's rack and back")
 
 // guestInit gets a DHCP lease without IPv6, and then echoes TCP port 7.
 const guestInit = `#!/busybox sh
@@ -98,6 +102,20 @@ func (qemu *hypervisor) runMonitor(commandLine string) string {
 	return string(output)
 }
 
+// logStall shows where the frames between client and the guest stop. A frame for the guest counts as TX of its device once QEMU has read it.
+func (qemu *hypervisor) logStall(client, host *namespace) {
+	logOutput := func(space *namespace, commandLine string) {
+		output, _ := space.newCommand(commandLine).CombinedOutput()
+		qemu.nodes.t.Logf("%s:\n%s", commandLine, output)
+	}
+	logOutput(client, "ss --tcp --info --options --numeric")
+	logOutput(client, "ip neighbor")
+	logOutput(host, "ip -statistics link")
+	logOutput(client, "ping -n -c 5 -i 0.2 -W 1 192.168.0.50")
+	logOutput(host, "ip -statistics link")
+	qemu.nodes.t.Logf("%s:\n%s", qemu.name, qemu.runMonitor("info status"))
+}
+
 // echoStream sends random blocks through one TCP connection to the guest, and compares what returns.
 type echoStream struct {
 	t          *testing.T
@@ -166,10 +184,16 @@ func TestQEMUGuestGetsLeaseAndMigrates(t *testing.T) {
 			nodes.expectCommand("vm wait"+formatVMFlags(2, 2), 0, "durable")
 			client.waitForSuccess("busybox nc -w 1 192.168.0.50 7 -e true")
 			stream := startEchoStream(client)
+			// This precedes the cleanups, which end the processes.
+			defer func() {
+				if t.Failed() {
+					source.logStall(client, host)
+				}
+			}()
 			stream.waitForProgress("after the boot")
 
 			// The guest moves into the client's rack, and out of it.
-			for index, move := range [][2]int{{2, 1}, {1, 2}} {
+			for index, move := range slices.Repeat([][2]int{{2, 1}, {1, 2}}, *qemuRoundTripCount) {
 				from, to, name := move[0], move[1], fmt.Sprint("vm", index+1)
 				destination := nodes.startQEMU(host, name, kernel, "-incoming unix:"+name+".incoming")
 				before := nodes.getRecord(getGuestMAC(2))

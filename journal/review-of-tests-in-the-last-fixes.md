@@ -1,0 +1,22 @@
+# Review of the tests that the last fixes of 0.5 changed
+
+A model that wrote none of these changes read their diffs. It did not run the former versions.
+
+| change | verdict |
+|---|---|
+| `storage/skipped_reflector_reconnects_retired_rack` retires the reflector too after a refusal | as strict: the same nodes start with old files, before the same checks. It accepts a refusal or a success, so only a unit test pins the refusal |
+| three tests of `internal/sys/recordlog` get their log without its goroutine in another way | the same assertions |
+| the overlaps of subnets are compared with a search by pairs in the test | stricter: the reference is no longer the code under test |
+| `networks/resolved_overlap_stays_unrouted` and `deleted_network_hides_later_subnet` make their conflict by a restore | the same final checks, after a trigger that an operator can cause. By their author, both fail in 0.4 |
+| `clients/cni_chain_fails_with_egress_bandwidth` also measures the limit | stricter. It takes under 90% of the datagrams for a limit, which shows that one applies and not its rate |
+| `TestDuplicateIPsAreLoggedOncePerInterval` ignores the binding of its VM's own IP | as strict: that IP is none of the three disputed ones |
+| the fake device of `agenttest` reports `IsReleased` | as the real one does |
+
+## The checkers
+
+Another model that wrote none of them read the [changes of both checkers](narrower-exemptions.md), and accepted them. It required that [no check of CI depend on the host's speed](checks-that-can-fail.md#the-black-box-run).
+
+## Shared code of the scripts
+
+Equal functions and runs of statements moved from 45 scripts to `test/bugs/harness`, nearly all by a program that compares syntax trees. That removes about 670 lines, and pairs of six or more similar lines fell from 250 to 193.
+The longest that remain differ in a constant or in one step, or are a few lines of setup.
