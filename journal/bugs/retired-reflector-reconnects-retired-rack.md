@@ -1,0 +1,12 @@
+# A retired reflector reconnects a retired rack
+**Promise:** S1, C21, O8. Found by a tester (a model).
+
+**Showed:** a rack's process, its switch and one reflector are down. `retire` refuses, and advises to retire the reflector too, which the operator does. The VNI goes to a tenant in a rack with links to that switch and another.
+The three boot with their old files. After 33 s a guest of the retired rack and the next tenant exchange datagrams, in 5 of 5 runs. c4f755eb fails too.
+
+**Cause:** the mesh refuses the retired reflector, but that skips the others after its timeouts and serves the switch alone. The switch then forwards between the retired rack and the remaining one, whose process still accepts it.
+The test of [the refusal](skipped-reflector-reconnects-retired-rack.md) waits 5 s, and its next tenant has no link to that switch.
+
+**Fix:** none yet. A retired reflector is no new file among the three, so `retire` could refuse it too, unless the switch is retired with it. Or a node that a peer refuses as unknown could stop serving.
+
+**Test:** `storage/retired_reflector_reconnects_retired_rack`.

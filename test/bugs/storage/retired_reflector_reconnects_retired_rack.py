@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""S1, C21, O8: the VMs of a retired rack stay withdrawn.
+
+The process of racks 1 and 3, its switch leaf-1 and the reflector rr-2 are down. Rack 3 is retired together with rr-2, as the refusal of
+'retire' advises, and its VNI goes to a tenant in rack 2, which has links to leaf-1 and leaf-2. All three boot with their old files.
+A guest of the retired rack and the next tenant exchange datagrams.
+
+Cause: the retired reflector serves leaf-1, which keeps its links to racks 2 and 3. --control leaves rr-2 stopped.
+"""
+import time
+
+from harness.deployment import require_condition, run_scenario
+from harness.system import wait_until
+from harness.tap_guests import Guest
+
+
+def check_product(fabric, is_control):
+    fabric.build_inventory({1: [1], 2: [1, 2]}, tombstone_retention="2s")
+    fabric.inventory["rack_processes"][0]["racks"].append({"id": 3, "switches": ["leaf-1"]})
+    fabric.write_inventory()
+    fabric.start_fabric()
+    former_guest = Guest(1).attach_device(fabric, 3, "racks-1")
+    require_condition(lambda: fabric.get_rack(former_guest.mac) == 3, "the guest is in rack 3")
+    fabric.stop_nodes("leaf-1", "racks-1", "rr-2")
+    time.sleep(2)
+    fabric.run_evpn("retire rr-2 --rack 3 -i inventory.yaml")
+    require_condition(lambda: not fabric.get_rack(former_guest.mac), "the retirement has withdrawn the address")
+    # Rack 2 hashes each flow to one of its links.
+    next_guests = [Guest(number).attach_device(fabric, 2) for number in range(2, 8)]
+    require_condition(lambda: all(fabric.get_rack(guest.mac) == 2 for guest in next_guests), "the next tenant is in rack 2")
+    fabric.start_nodes("leaf-1", "racks-1", *([] if is_control else ["rr-2"]))
+    started_at = time.monotonic()
+    has_leak = wait_until(lambda: any(guest.can_reach(former_guest) or former_guest.can_reach(guest) for guest in next_guests), 48)
+    fabric.check_true("no datagram passes between the tenants", not has_leak, f"after {time.monotonic() - started_at:.0f} s")
+
+
+run_scenario(check_product)
