@@ -54,6 +54,6 @@ With `CI` set they fail without the earlier releases. `.ci/run` deepens a shallo
 |---|---|
 | the stall of `TestQEMUGuestGetsLeaseAndMigrates` | [still not traced](bugs/qemu-guest-panics.md#a-stall-without-a-panic), after 144 further migrations |
 | `TestOneMACAliveOnTwoRacks` at its limit | the cause was [the escape from the backoff](bugs/managed-reclaims-escape-backoff.md). Its loosened window is restored, and seeds 1 to 60 pass |
-| `bridged-copy-after-first-attempt`, and ten scenarios that "pass now" | no wrong answer in 150 timing streams each, so their passes are no accident of timing, although no fix was traced for those ten. `heal-of-40-ms-through-a-switch` has 6 `late_moves` in stream 61, not traced |
+| `bridged-copy-after-first-attempt`, and eleven scenarios that "pass now" | no wrong answer in 150 timing streams each, so their passes are no accident of timing, although no fix was traced for those eleven. `heal-of-40-ms-through-a-switch` has 6 `late_moves` in stream 61, not traced |
 | `TestPoisonRecordIsQuarantined` on two cores | its one mismatch fits [a steered final broadcast](bugs/lab-reports-steered-final-broadcast.md), which pauses of 60 ms reproduce and the checker now excuses with evidence |
 | a drain that lost packets on a busy host | it [now waits for every switch](bugs/drain-returns-unconfirmed.md). False detections on such a host can still lose packets |
