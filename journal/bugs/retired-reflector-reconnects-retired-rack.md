@@ -7,6 +7,9 @@ The three boot with their old files. After 33 s a guest of the retired rack and 
 **Cause:** the mesh refuses the retired reflector, but that skips the others after its timeouts and serves the switch alone. The switch then forwards between the retired rack and the remaining one, whose process still accepts it.
 The test of [the refusal](skipped-reflector-reconnects-retired-rack.md) waits 5 s, and its next tenant has no link to that switch.
 
-**Fix:** none yet. A retired reflector is no new file among the three, so `retire` could refuse it too, unless the switch is retired with it. Or a node that a peer refuses as unknown could stop serving.
+**Fix:** a retired reflector is no new file among the three. So `retire` also refuses while it would keep a silent switch of that reflector, or a silent process with another rack on that switch. It names them.
+**Cost:** while such a node is down, a dead machine can be retired only together with it.
 
-**Test:** `storage/retired_reflector_reconnects_retired_rack`.
+A reflector that stopped serving when its peers refuse it would be stopped by outdated peers too, and never by a partition.
+
+**Tests:** `storage/retired_reflector_reconnects_retired_rack`, which now accepts a refusal and then retires all three, and `operator.TestRetirementNeedsOneReachableNodePerLink`.

@@ -10,7 +10,7 @@ If a replacement has the ID, `config apply --skip-unreachable` adds that, and th
 [`checkReusedRacks`](retired-rack-returns-beside-its-replacement.md) tests no reflector, and this case needs no reuse.
 
 **Fix:** one new file among the three keeps the rack out: the process deletes its VMs, the switch drops the link, or the reflector refuses the switch. So `retire` refuses, and changes nothing, while all three are silent.
-The operator starts one, or retires the reflector too, whose old file the mesh then refuses. **Cost:** such a rack's addresses stay until then. Its VMs can be started elsewhere meanwhile.
+The operator starts one, or retires all three: [the reflector alone was not enough](retired-reflector-reconnects-retired-rack.md). **Cost:** such a rack's addresses stay until then. Its VMs can be started elsewhere meanwhile.
 
 | other option | why not |
 |---|---|
@@ -20,4 +20,4 @@ The operator starts one, or retires the reflector too, whose old file the mesh t
 
 **Remains:** a reflector that stops between the check and its new file, within one run of `retire`, which then fails and names it. And `retire --admin`, which changes no file.
 
-**Tests:** `storage/skipped_reflector_reconnects_retired_rack`, which now accepts a refusal that changes nothing, retires the reflector too, and makes its former checks; `operator.TestRetirementNeedsOneReachableNodePerLink`.
+**Tests:** `storage/skipped_reflector_reconnects_retired_rack`, which now accepts a refusal that changes nothing, retires all three, and makes its former checks; `operator.TestRetirementNeedsOneReachableNodePerLink`.

@@ -167,7 +167,10 @@ func TestRetirementNeedsOneReachableNodePerLink(t *testing.T) {
 		reachableName string
 		retiredNames  []string
 		isRefused     bool
-	}{{"", nil, true}, {"", []string{"leaf-1"}, true}, {"", []string{"rr-1"}, false}, {"rr-1", nil, false}, {"leaf-1", nil, false}, {"racks-1", nil, false}} {
+	}{
+		{"", nil, true}, {"", []string{"leaf-1"}, true}, {"", []string{"rr-1"}, true}, {"", []string{"rr-1", "leaf-1"}, false},
+		{"rr-1", nil, false}, {"leaf-1", nil, false}, {"racks-1", nil, false},
+	} {
 		f := OpenInventory(newInventoryFabric(t).Inventory, nil, Timeouts{})
 		plan := &Retirement{Racks: []fabric.RackID{1}, nodes: f, survey: &Survey{silent: map[*Node]string{}}}
 		plan.links = []api.LinkID{{Rack: 1, Switch: requireResult(f.FindNode("leaf-1")).RouterID}}

@@ -243,26 +243,52 @@ func (plan *Retirement) requireNoWorkingLink(ctx context.Context, live []*Node) 
 	return err
 }
 
-// requireReachableNodePerLink refuses a rack if its process, one of its switches and a remaining reflector of that switch are all
-// unreachable. Their old files would reconnect its VMs, whose VNIs may have other tenants by then. One new file among the three prevents that.
+func (plan *Retirement) isReachable(member *Node) bool {
+	_, isSilent := plan.survey.silent[member]
+	return !isSilent
+}
+
+// requireReachableNodePerLink refuses a rack if its process, one of its switches and a reflector of that switch are all unreachable, unless
+// they leave no node in the fabric that accepts them. Their old files would reconnect its VMs, whose VNIs may have other tenants by then.
 func (plan *Retirement) requireReachableNodePerLink() error {
 	if plan.nodes.Inventory == nil {
 		return nil
 	}
-	isReachable := func(member *Node) bool { _, isSilent := plan.survey.silent[member]; return !isSilent }
 	for _, link := range plan.links {
 		edgeSwitch := plan.nodes.FindRouter(link.Switch)
-		if !slices.Contains(plan.Racks, link.Rack) || edgeSwitch == nil || isReachable(edgeSwitch) || slices.ContainsFunc(plan.nodes.ListRackProcesses(link.Rack), isReachable) {
+		if !slices.Contains(plan.Racks, link.Rack) || edgeSwitch == nil || plan.isReachable(edgeSwitch) || slices.ContainsFunc(plan.nodes.ListRackProcesses(link.Rack), plan.isReachable) {
 			continue
 		}
 		for _, id := range plan.nodes.Inventory.ListSwitchReflectors(edgeSwitch.Name) {
-			if reflector := plan.nodes.FindRouter(id); reflector != nil && !isReachable(reflector) && !slices.Contains(plan.routers, reflector) {
+			reflector := plan.nodes.FindRouter(id)
+			if reflector == nil || plan.isReachable(reflector) {
+				continue
+			}
+			if names := plan.listOutdatedNodes(reflector, edgeSwitch); len(names) > 0 {
 				return fmt.Errorf("%w: reflector %s, switch %s and the process of rack %d do not answer, and their files would reconnect the rack's VMs; "+
-					"start %[2]s or %[3]s first, or retire %[2]s too", ErrRefused, reflector.Name, edgeSwitch.Name, link.Rack)
+					"start %[2]s or %[3]s first, or also retire %[5]s", ErrRefused, reflector.Name, edgeSwitch.Name, link.Rack, JoinNames(names))
 			}
 		}
 	}
 	return nil
+}
+
+// listOutdatedNodes returns the unreachable nodes that the plan keeps, among reflector, its switches and the rack processes of edgeSwitch.
+// A retired reflector that starts with its old file still serves those.
+func (plan *Retirement) listOutdatedNodes(reflector, edgeSwitch *Node) (names []string) {
+	isKeptRack := func(rack fabric.RackID) bool {
+		return slices.Contains(edgeSwitch.Racks, rack) && !slices.Contains(plan.Racks, rack)
+	}
+	for _, member := range plan.nodes.Nodes {
+		if plan.isReachable(member) || slices.Contains(plan.routers, member) {
+			continue
+		}
+		if member == reflector || member.Role == api.RoleRack && slices.ContainsFunc(member.Racks, isKeptRack) ||
+			slices.Contains(plan.nodes.Inventory.ListSwitchReflectors(member.Name), reflector.RouterID) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }
 
 // askReflectors asks one at a time, so that the later ones find most records already merged. Each is asked,

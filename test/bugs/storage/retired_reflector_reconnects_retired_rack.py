@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """S1, C21, O8: the VMs of a retired rack stay withdrawn.
 
-The process of racks 1 and 3, its switch leaf-1 and the reflector rr-2 are down. Rack 3 is retired together with rr-2, as the refusal of
-'retire' advises, and its VNI goes to a tenant in rack 2, which has links to leaf-1 and leaf-2. All three boot with their old files.
+The process of racks 1 and 3, its switch leaf-1 and the reflector rr-2 are down. Rack 3 is retired together with rr-2, or after a refusal
+with all three, and its VNI goes to a tenant in rack 2, which has links to leaf-1 and leaf-2. All three boot with their old files.
 A guest of the retired rack and the next tenant exchange datagrams.
 
 Cause: the retired reflector serves leaf-1, which keeps its links to racks 2 and 3. --control leaves rr-2 stopped.
@@ -23,7 +23,11 @@ def check_product(fabric, is_control):
     require_condition(lambda: fabric.get_rack(former_guest.mac) == 3, "the guest is in rack 3")
     fabric.stop_nodes("leaf-1", "racks-1", "rr-2")
     time.sleep(2)
-    fabric.run_evpn("retire rr-2 --rack 3 -i inventory.yaml")
+    for names in "rr-2 --rack 3", "rr-2 leaf-1 racks-1":
+        fabric.run_evpn(f"retire {names} -i inventory.yaml")
+        if "retired_racks" in fabric.read_file("inventory.yaml"):
+            break
+        fabric.check_equal("rack of the guest after the refusal", fabric.get_rack(former_guest.mac), 3)
     require_condition(lambda: not fabric.get_rack(former_guest.mac), "the retirement has withdrawn the address")
     # Rack 2 hashes each flow to one of its links.
     next_guests = [Guest(number).attach_device(fabric, 2) for number in range(2, 8)]
