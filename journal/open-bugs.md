@@ -41,7 +41,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
 | Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `empty-import-compared-with-recovering-reflector` | |
 | [A join waits for a reflector that returns during it](bugs/recovery-waits-for-suspended-reflector.md) | `recovery-waits-for-suspended-reflector` | |
-| [A link without data delays a recovery](bugs/link-without-data-delays-recovery.md) | `recovery/link_without_data_delays_recovery` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
 | A stalled write of a reflector's store, a drain or a configuration blocks the exit | | [those are written by the node's own threads](disk-rules.md#what-remains) |
 

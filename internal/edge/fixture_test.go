@@ -47,6 +47,8 @@ type fixture struct {
 	isRackSilent bool
 	// isRackAnnouncing withholds the rack's end marker.
 	isRackAnnouncing bool
+	// dropsPathRequests leaves those unanswered.
+	dropsPathRequests bool
 	// output holds the tenant frames and acks that the switch has sent.
 	output []peeringtest.Datagram
 	// idleDuration is what the rack reports for each VM. Zero means AddressTimeout.
@@ -164,6 +166,7 @@ func (f *fixture) answerDatagrams() {
 		case datagram.To.Port == fabric.VXLANPort:
 			f.output = append(f.output, datagram)
 		case packet.Decode(datagram.Payload, &sent) != nil:
+		case sent.Kind == packet.KindPathRequest && f.dropsPathRequests:
 		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
 			sent.Kind, f.epoch = packet.KindPathReply, sent.LastSeen.Epoch
 			if !f.isRackAnnouncing {

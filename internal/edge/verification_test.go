@@ -79,6 +79,20 @@ func TestAnswerToMarkerAwaitsRackWithoutLinkForOneSecond(t *testing.T) {
 	}
 }
 
+func TestAnswerToMarkerSkipsOnlyAWorkingLinkWithoutReplies(t *testing.T) {
+	for _, dropsPathRequests := range []bool{false, true} {
+		f, routeCount := newMarkerFixture(true)
+		f.RunFor(time.Second)
+		f.dropsPathRequests = dropsPathRequests
+		if f.RunFor(f.edge.device.Config.RecoveryTimeout - settleTime); *routeCount >= 0 {
+			t.Errorf("dropsPathRequests=%t: the MarkerAck precedes the recovery_timeout", dropsPathRequests)
+		}
+		if f.RunFor(2 * settleTime); (*routeCount >= 0) != dropsPathRequests {
+			t.Errorf("dropsPathRequests=%t: routeCount is %d after the recovery_timeout", dropsPathRequests, *routeCount)
+		}
+	}
+}
+
 // announceLocationEpoch passes the rack's announcement of a VM that arrived locationEpochLength ago to the switch, which does not advance.
 func (f *fixture) announceLocationEpoch(mac fabric.MAC, isManaged bool, locationEpochLength time.Duration) {
 	if isManaged {

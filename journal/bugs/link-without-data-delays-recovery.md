@@ -7,6 +7,7 @@ No reflector serves for 32.6 s. c4f755eb serves after 0.2 s. If the switches res
 
 **Cause:** `PollEndMarkers` awaits [the end marker](../end-marker.md) on each working link, and path requests use the data port. Only the exclusion of that switch ends the wait.
 
-**Fix:** none yet. A link whose path requests get no reply could be skipped after `rackSkipTimeout`.
+**Fix:** a link without a reply for `recovery_timeout` is skipped, as a silent node is, and so are the probes on it. The reflectors then serve after 3.2 s.
+The 1 s of a rack without links would be too short: a saturated rack reads its data port that late, while its BFD is on time.
 
-**Test:** `recovery/link_without_data_delays_recovery`.
+**Tests:** `recovery/link_without_data_delays_recovery`, `TestAnswerToMarkerSkipsOnlyAWorkingLinkWithoutReplies`.

@@ -99,11 +99,11 @@ func (joins *JoinTasks) VerifyJoinRoutes(now fabric.Instant) {
 	}
 }
 
-// IsVerifying reports whether some VM that was being probed at VerifyJoinRoutes still is, on a working link.
+// IsVerifying reports whether some VM that was being probed at VerifyJoinRoutes still is, on a link that answers.
 // A task without an IP waits for a join, which waits for this.
-func (joins *JoinTasks) IsVerifying() bool {
+func (joins *JoinTasks) IsVerifying(now fabric.Instant) bool {
 	for index, t := range slices.Backward(joins.verifications) {
-		if joins.learner.isCurrent(t) && t.link.IsWorking() && !t.isAwaitingIP {
+		if joins.learner.isCurrent(t) && !joins.learner.links.IsSilent(now, t.link) && !t.isAwaitingIP {
 			return true
 		}
 		joins.verifications = joins.verifications[:index]

@@ -12,12 +12,14 @@ type endQuery struct {
 	startedAt fabric.Instant
 	// coveredAt is startedAt of the last query that has had its end marker.
 	coveredAt fabric.Instant
+	// heardAt is the later of startedAt and the last reply.
+	heardAt fabric.Instant
 }
 
 // receiveReply follows a path reply for the request at requestedAt. openQuery is the query that the rack has returned as unfinished, or zero.
-func (query *endQuery) receiveReply(requestedAt, openQuery fabric.Instant) {
-	if query.startedAt != 0 && requestedAt >= query.startedAt && openQuery == 0 {
-		*query = endQuery{coveredAt: query.startedAt}
+func (query *endQuery) receiveReply(now, requestedAt, openQuery fabric.Instant) {
+	if query.heardAt = now; query.startedAt != 0 && requestedAt >= query.startedAt && openQuery == 0 {
+		*query = endQuery{coveredAt: query.startedAt, heardAt: now}
 	}
 }
 
@@ -39,6 +41,12 @@ func (s *Set) isRackSkipped(now fabric.Instant, l *Link) bool {
 	return l.isPending || s.topology.HasSibling(l.Rack, fabric.LinkStandby) || now.Sub(max(l.failedAt, l.disabledAt)) >= rackSkipTimeout
 }
 
+// IsSilent reports whether l is down, or has left the requests of the last recovery_timeout unanswered. BFD can pass a link that
+// carries no other datagram.
+func (s *Set) IsSilent(now fabric.Instant, l *Link) bool {
+	return !l.IsWorking() || l.endQuery.startedAt != 0 && now.Sub(l.endQuery.heardAt) >= s.Config.RecoveryTimeout
+}
+
 // PollEndMarkers reports whether each rack that is not skipped has announced the VMs that it had at since.
 // It asks the others once per BFD interval. A switch with a table awaits only working links, because it has what the others have carried.
 func (s *Set) PollEndMarkers(now, since fabric.Instant) (isComplete bool) {
@@ -51,12 +59,14 @@ func (s *Set) PollEndMarkers(now, since fabric.Instant) (isComplete bool) {
 		if l.endQuery.coveredAt >= since {
 			continue
 		}
-		if isComplete = false; l.endQuery.startedAt == 0 {
-			l.endQuery.startedAt = now
+		// A query that an earlier recovery has left open was not polled meanwhile, so its silence shows nothing.
+		if l.endQuery.startedAt < since {
+			l.endQuery.startedAt, l.endQuery.heardAt = now, now
 			s.sendLinkEcho(now, l)
 		} else if now.Sub(l.echoRequestedAt) >= s.Config.BFDInterval {
 			s.sendLinkEcho(now, l)
 		}
+		isComplete = isComplete && s.IsSilent(now, l)
 	}
 	return isComplete
 }
