@@ -37,6 +37,8 @@ Take history B, in which no rack has anything newer. The switch's inputs are equ
 
 The scenario's name suggests a partial fix: wait for the switch's own routes. It was not built, because 3 of the 5 wrong answers of stream 1 are routes of other switches.
 
+**That proof holds only if the racks restart too.** Their inputs differ in the two histories, and [they could tell the reflectors](old-disk-detection.md).
+
 ## A slow link against a one-way failure
 
 `one-way-link-behind-long-outbound-delay.yaml`, 9 of 30 streams. A cut-off switch's datagrams take 547 ms to its rack, which reports for over 1 s that it hears nothing. The switch then drops a frame that the link would deliver.

@@ -36,10 +36,21 @@ The first two proofs assume that a switch stores no whole tables.
 
 | case | state |
 |---|---|
-| Every disk is old, and a join precedes the rack's route: `join-precedes-own-deletion`, dense 960101148 | open: the racks could tell the reflectors |
+| Every disk is old, and a join precedes the rack's route: `join-precedes-own-deletion`, dense 960101148 | open. [An attempt](old-disk-detection.md) repairs the scenario, and makes another fail in 1 of 30 streams |
 | dense 660002443 and 648002191 | they pass in 30 and 10 timing streams, already before these changes. That is a shift of timing: they are of the row above, and of a deleted address that returns |
 | `isolated_advertisements` in `earlier-stay-from-reflector-copy` | in none of 200 timing streams, against 13 of 1,000 in 0.4. The cause of that change is not traced |
 | An expired rack returns with a restart of every node; a quarantine leaves other tenants `pending` | fixed before, by [the record log](switch-record-log.md) and by acknowledgements that exclude the tenant segment |
 | [An undated timeout, after the loss of every log](bugs/undated-timeout-revives-address.md) | **no attempt.** It needs a new entry of the VM store |
 | [A record that crashes switches](poison-record.md#not-covered) | **no attempt.** No such record is known, so a fix would have no test but a hook |
 | `--focus on_demand --routing --seed 61000591` | **traced, no attempt.** While every reflector recovers, a routed frame waits for the lookup of an IP whose owner the table has in the switch's own rack. The queue overflows, and a partition that begins meanwhile makes those `isolated_drops` |
+
+## Campaigns
+
+The same fresh seeds from 1051000000. The second build also has other work on missed deadlines.
+
+| distribution | seeds | c4f755eb: wrong, late only | with these fixes |
+|---|---|---|---|
+| `dense` | 2,500 | 3, 76 | 1, 76 |
+| default | 3,000 | 0, 0 | 0, 0 |
+
+Of the three, 1051002229 is fixed, and 1051002152 passes by timing: it is a join after old disks. 1051000460 remains: a reflector skips the far side of a partition that begins 0.34 s after its start, behind 50% loss.
