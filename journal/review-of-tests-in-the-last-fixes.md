@@ -4,7 +4,7 @@ A model that wrote none of these changes read their diffs. It did not run the fo
 
 | change | verdict |
 |---|---|
-| `storage/skipped_reflector_reconnects_retired_rack` retires the reflector too after a refusal | as strict: the same nodes start with old files, before the same checks. It accepts a refusal or a success, so only a unit test pins the refusal |
+| `storage/skipped_reflector_reconnects_retired_rack` retires the three silent nodes after a refusal | as strict: the same nodes start with old files, before the same checks. It accepts a refusal or a success, so only a unit test pins the refusal |
 | three tests of `internal/sys/recordlog` get their log without its goroutine in another way | the same assertions |
 | the overlaps of subnets are compared with a search by pairs in the test | stricter: the reference is no longer the code under test |
 | `networks/resolved_overlap_stays_unrouted` and `deleted_network_hides_later_subnet` make their conflict by a restore | the same final checks, after a trigger that an operator can cause. By their author, both fail in 0.4 |
