@@ -29,7 +29,7 @@ func (o *orphanState) withdrawExternalRoutes() {
 		budget -= 1 + len(records)
 		for _, record := range records {
 			if record.Kind == vrf.KindExternalRoute && !record.IsWithdrawn() && o.isFormerGateway(fabric.RouterID(record.Owner)) {
-				networks.applyRecord(networks.table.MakeSuccessor(0, record.Key, nil), true)
+				networks.applyRecord(networks.table.MakeSuccessor(0, record.Key, nil))
 			}
 		}
 	}

@@ -31,7 +31,7 @@ func TestRoutesOfFormerGatewayAreWithdrawn(t *testing.T) {
 	} {
 		f := newFixture(t)
 		for slot := range routeCount {
-			f.reflector.networks.applyRecord(newExternalRoute(test.gateway, slot), false)
+			f.reflector.networks.applyRecord(newExternalRoute(test.gateway, slot))
 		}
 		if settings := f.reflector.config; test.isRetired {
 			settings.Mesh = nil

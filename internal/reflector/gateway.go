@@ -141,7 +141,7 @@ func (link *gatewayLink) noteNetworkRecord(previous, record *vrf.Record) {
 func (link *gatewayLink) GetNetworks() *vrf.Table { return link.reflector.GetNetworks() }
 
 func (link *gatewayLink) WriteNetworkRecord(record *vrf.Record) {
-	link.reflector.networks.applyRecord(record, true)
+	link.reflector.networks.applyRecord(record)
 }
 
 func (link *gatewayLink) IsReflectorReachable(id fabric.RouterID) bool {

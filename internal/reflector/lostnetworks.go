@@ -19,7 +19,7 @@ func (service *networkService) recoverDefinition(now fabric.Instant, p *peer, de
 	}
 	records := service.table.ListRecoverable(definition)
 	for _, record := range records {
-		service.applyRecord(record, true)
+		service.applyRecord(record)
 	}
 	if len(records) > 0 {
 		r.logger.Warn("recovered a lost subnet from a rack", "vni", definition.GetVNI(), "network", vrf.NetworkID(definition.Network.Owner), "switch", p.id)

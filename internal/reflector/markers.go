@@ -16,7 +16,7 @@ const (
 	maxMarkerQueries = 4096
 )
 
-// markerExchange finds the nodes that have this reflector's table of networks. A wire.NetworkMarker follows every record
+// markerExchange finds the nodes that have this reflector's table of networks. A wire.NetworkMarker follows every definition
 // that its sender had. A switch answers at once, and a reflector once its disk has the records and its own switches have answered.
 type markerExchange struct {
 	reflector *Reflector

@@ -125,7 +125,7 @@ func (r *Reflector) WithdrawPrefixes(now fabric.Instant, rack fabric.RackID) {
 	table := &r.networks.table
 	for slot := range len(table.GetSlotDigests(rack)) * vrf.SlotsPerPage {
 		if key := vrf.GetDeclarationKey(rack, slot); table.GetValue(key) != nil {
-			r.networks.applyRecord(table.MakeSuccessor(r.clock.Read(now), key, nil), true)
+			r.networks.applyRecord(table.MakeSuccessor(r.clock.Read(now), key, nil))
 		}
 	}
 }

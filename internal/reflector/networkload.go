@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type networkLoad struct {
 
 // openComparison follows the start of a session.
 func (service *networkService) openComparison(p *peer, isSwitch bool) {
+	p.networks.Order = uint16(rand.NewPCG(uint64(service.reflector.config.RouterID), uint64(p.id)).Uint64())
 	if p.networks.UnloggedUntil = service.unloggedUntil; service.load.source == nil {
 		p.networks.Open(&service.table, p)
 	} else {
@@ -63,18 +65,23 @@ func (service *networkService) receiveDigests(now fabric.Instant, p *peer, messa
 }
 
 // applyLoaded merges records of the source. The held comparisons cover them, so only the other peers are sent them.
-func (service *networkService) applyLoaded(records []*vrf.Record) {
-	r := service.reflector
-	var applied wire.NetworkRecords
+func (service *networkService) applyLoaded(now fabric.Instant, records []*vrf.Record) {
+	r, source := service.reflector, service.load.source
+	var applied []*vrf.Record
 	for _, record := range records {
 		if service.load.weight += record.GetWeight(); service.mergeRecord(record) {
-			applied.Records = append(applied.Records, record)
+			applied = append(applied, record)
 		}
 	}
+	isHeld := func(p *peer) bool { return p.networks.IsHeld() }
 	// A switch expects the echo of its own records.
-	service.sendChanges(slices.DeleteFunc(slices.Concat(r.clients, r.mesh), func(p *peer) bool {
-		return p.networks.IsHeld() || p == service.load.source && p.neighbor != nil
-	}), &applied)
+	service.sendChanges(slices.DeleteFunc(slices.Clone(r.clients), isHeld), &wire.NetworkRecords{Records: applied})
+	service.sendReceipts(applied)
+	mesh := slices.DeleteFunc(slices.Clone(r.mesh), func(p *peer) bool { return isHeld(p) || p == source })
+	service.sendChanges(mesh, &wire.NetworkRecords{Records: vrf.SelectDefinitions(applied)})
+	if routes := slices.DeleteFunc(applied, (*vrf.Record).IsDefinition); len(routes) > 0 {
+		service.routes.sendBatch(now, mesh, relayBatch{source, routes})
+	}
 }
 
 // advanceLoad starts the held comparisons once the source has answered, or is away or slow. The first with a much larger table is the next source.

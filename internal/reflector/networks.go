@@ -19,9 +19,10 @@ type networkService struct {
 	reflector *Reflector
 	table     vrf.Table
 	// originated holds the changes of operators, of the gateway and of this reflector's switches, which the mesh gets at once.
-	// The switches get changes, and the mesh relayed, at flushAt.
+	// The switches get changes, and the mesh the definitions in relayed, at flushAt.
 	originated, changes, relayed []*vrf.Record
 	flushAt                      fabric.Instant
+	routes                       routeRelays
 	// lastAckID is that of the last request for a wire.NetworkAck, which each reflector gets. isAckNeeded makes another.
 	lastAckID   uint64
 	isAckNeeded bool
@@ -42,13 +43,14 @@ type networkPeer struct {
 	vrfsync.Peer
 	// requestedID is the last AckID that the peer was sent, and acknowledgedID its last wire.NetworkAck.
 	requestedID, acknowledgedID uint64
-	// relayedCount is the number of networkService.relayed whose definitions the peer was sent ahead of the flush.
+	// relayedCount is the number of networkService.relayed that the peer was sent ahead of the flush.
 	relayedCount int
 	// voteFragments is the start of a voting.Message.
 	voteFragments []byte
 	// requests holds the peer's AckIDs that wait for the disk, in ascending order.
 	requests []ackRequest
 	marker   markerPeer
+	relay    relayPeer
 }
 
 type ackRequest struct {
@@ -79,7 +81,16 @@ func (service *networkService) handleMessage(now fabric.Instant, p *peer, messag
 	case *wire.NetworkAck:
 		p.networks.acknowledgedID = message.ID
 	case *wire.NetworkRecords:
-		service.receiveRecords(p, message)
+		service.receiveRecords(now, p, message)
+	case *wire.NetworkOffer:
+		if p.neighbor != nil {
+			service.routes.receiveOffer(p, message)
+		}
+	case *wire.NetworkReceiptRequest:
+		p.Send(vrfsync.MakeCompleteReceipt(&service.table))
+	case *wire.NetworkReceipt:
+		p.networks.ReceiveReceipt(&service.table, message)
+		service.hasPeerWork = true
 	case *wire.NetworkVote:
 		if p.neighbor != nil {
 			service.vote.receiveFragment(now, p, message)
@@ -98,31 +109,34 @@ func (service *networkService) handleMessage(now fabric.Instant, p *peer, messag
 
 // receiveRecords takes any record of a switch as a copy at the start of its session, and while the mesh is incomplete.
 // Otherwise it takes only the declarations of its racks, and the revocation of a subnet.
-func (service *networkService) receiveRecords(p *peer, message *wire.NetworkRecords) {
+func (service *networkService) receiveRecords(now fabric.Instant, p *peer, message *wire.NetworkRecords) {
 	r := service.reflector
-	acceptsAll := p.neighbor != nil || p.networks.IsAnswerAwaited() || !r.feed.isMeshComplete()
+	acceptsAll := p.neighbor == nil && !r.feed.isMeshComplete()
 	records := message.Records
 	if p == service.load.source && p.networks.IsAnswerAwaited() {
-		service.applyLoaded(records)
+		service.applyLoaded(now, records)
 		records = nil
 	}
 	for _, record := range records {
-		if acceptsAll {
-			service.applyRecord(record, p.neighbor == nil)
+		if p.neighbor != nil || p.networks.IsAnswerAwaited() {
+			service.applyRelayed(p, record)
+		} else if acceptsAll {
+			service.applyRecord(record)
 		} else if record.Kind == vrf.KindDeclaration && p.replica.Racks.Contains(fabric.RackID(record.Owner)) {
 			// Each switch of the rack writes its own version of one content, until the first has returned.
 			if current := service.table.Get(record.Key); current == nil || !vrf.IsEqual(record.Value, current.Value) {
-				service.applyRecord(record, true)
+				service.applyRecord(record)
 			}
 		} else if current := service.table.Get(record.Key); record.Kind == vrf.KindSubnet && record.IsWithdrawn() && current != nil && current.Sequence >= record.Sequence {
 			if record.Supersedes(current) {
 				r.logger.Warn("removed a subnet that a rack knows to have left its network", "vni", record.Index, "network", vrf.NetworkID(record.Owner), "switch", p.id)
 			}
-			service.applyRecord(record, true)
+			service.applyRecord(record)
 		} else {
 			r.counters.RefusedRoutes++
 		}
 	}
+	service.routes.noteRecords(now, p, message)
 	if p.networks.NoteRecords(message); message.AckID != 0 {
 		state := &p.networks
 		state.requests = state.requests[:min(len(state.requests), maxAckRequests-1)]
@@ -145,14 +159,22 @@ func (service *networkService) requestAck() uint64 {
 	return service.lastAckID + 1
 }
 
-func (service *networkService) applyRecord(record *vrf.Record, isOriginated bool) {
+// applyRecord merges a record that the other reflectors get from this one.
+func (service *networkService) applyRecord(record *vrf.Record) {
+	if service.mergeRecord(record) {
+		service.changes, service.originated = append(service.changes, record), append(service.originated, record)
+	}
+}
+
+// applyRelayed merges a record from source that the other reflectors most likely have.
+func (service *networkService) applyRelayed(source *peer, record *vrf.Record) {
 	if !service.mergeRecord(record) {
 		return
 	}
-	if service.changes = append(service.changes, record); isOriginated {
-		service.originated = append(service.originated, record)
-	} else {
+	if service.changes = append(service.changes, record); record.IsDefinition() {
 		service.relayed = append(service.relayed, record)
+	} else {
+		service.routes.addRecord(source, record)
 	}
 }
 
@@ -181,9 +203,11 @@ func (service *networkService) advance(now fabric.Instant) fabric.Instant {
 	if isDue := len(service.changes) > 0 || service.markers.isDue; isDue && now >= service.flushAt {
 		service.sendChanges(r.clients, &wire.NetworkRecords{Records: service.changes})
 		for index, p := range r.mesh {
-			service.sendChanges(r.mesh[index:index+1], &wire.NetworkRecords{Records: service.listUnsentRelays(p)})
+			service.sendChanges(r.mesh[index:index+1], &wire.NetworkRecords{Records: service.relayed[p.networks.relayedCount:]})
 			p.networks.relayedCount = 0
 		}
+		service.routes.flushBatches(now)
+		service.sendReceipts(service.changes)
 		service.changes, service.relayed = nil, nil
 		service.markers.noteFlush()
 		service.flushAt = now.Add(min(time.Duration(len(r.connections))*wakeUpCost, maxNetworkPause))
@@ -193,7 +217,7 @@ func (service *networkService) advance(now fabric.Instant) fabric.Instant {
 	if service.hasPeerWork {
 		service.servePeers()
 	}
-	if service.markers.advance(now); service.budget <= 0 || service.removals.hasNews && len(service.removals.pending) > 0 {
+	if service.markers.advance(now); service.routes.advance(now) || service.budget <= 0 || service.removals.hasNews && len(service.removals.pending) > 0 {
 		return now
 	}
 	return deadline
@@ -206,13 +230,14 @@ func (service *networkService) flushOriginated() {
 	}
 }
 
-// listUnsentRelays returns relayed without the definitions that sendDefinitions has given p.
-func (service *networkService) listUnsentRelays(p *peer) []*vrf.Record {
-	count := p.networks.relayedCount
-	if count == 0 {
-		return service.relayed
+// sendReceipts follows the merge of records.
+func (service *networkService) sendReceipts(records []*vrf.Record) {
+	r, receipt := service.reflector, vrfsync.MakeReceipt(&service.table, records)
+	for _, p := range r.connections {
+		if !p.isClosed {
+			p.networks.SendReceipt(p, receipt, r.parameters.ChangeWindow)
+		}
 	}
-	return append(slices.DeleteFunc(slices.Clone(service.relayed[:count]), (*vrf.Record).IsDefinition), service.relayed[count:]...)
 }
 
 // sendDefinitions reports whether p, a reflector, has been sent every definition of the table, and has room for another message.
@@ -220,7 +245,7 @@ func (service *networkService) listUnsentRelays(p *peer) []*vrf.Record {
 func (service *networkService) sendDefinitions(p *peer) (isComplete bool) {
 	state, window := &p.networks, 2*service.reflector.parameters.ChangeWindow
 	service.flushOriginated()
-	if relayed := vrf.SelectDefinitions(service.relayed[state.relayedCount:]); len(relayed) > 0 {
+	if relayed := service.relayed[state.relayedCount:]; len(relayed) > 0 {
 		state.SendChanges(p, &wire.NetworkRecords{Records: relayed}, window)
 		service.hasPeerWork = service.hasPeerWork || state.HasUnsent()
 	}

@@ -153,7 +153,7 @@ func (vote *networkVote) HasRecord(record *vrf.Record) bool {
 // Apply implements voting.Host.
 func (vote *networkVote) Apply(records []*vrf.Record) {
 	for _, record := range records {
-		vote.reflector.networks.applyRecord(record, true)
+		vote.reflector.networks.applyRecord(record)
 	}
 }
 

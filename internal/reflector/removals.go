@@ -109,7 +109,7 @@ func (tracker *removalTracker) confirmRemovals() {
 		if removal := tracker.pending[0]; removal.finalID == 0 || removal.finalID > answeredID {
 			return
 		}
-		service.applyRecord(tracker.pending[0].record.MakeConfirmation(), true)
+		service.applyRecord(tracker.pending[0].record.MakeConfirmation())
 		tracker.pending = tracker.pending[1:]
 	}
 	tracker.hasNews = len(tracker.pending) > 0

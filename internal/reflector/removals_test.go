@@ -73,7 +73,7 @@ var (
 func (f *fixture) mergeRemoval() func(now fabric.Instant) error {
 	service, wait := &f.reflector.networks, &removalWait{}
 	record, _ := service.table.PlanCall(f.GetFabricTime(), &removalCall, nil)
-	service.applyRecord(record, false)
+	service.applyRecord(record)
 	return func(now fabric.Instant) error { return wait.await(now, &service.removals, []*vrf.Record{record}, "it") }
 }
 

@@ -67,7 +67,7 @@ func (encoder *Encoder) Append(buffer []byte, message Message) []byte {
 		return encoder.appendAttachments(buffer, message.Records)
 	case *Subscribe:
 		return encoder.appendSubscriptions(buffer, message.Subscriptions)
-	case *NetworkDigests, *NetworkRecords, *NetworkAck, *NetworkMarker, *NetworkReport, *NetworkVote, *RackDefinition:
+	case *NetworkDigests, *NetworkRecords, *NetworkAck, *NetworkMarker, *NetworkReport, *NetworkVote, *RackDefinition, *NetworkOffer, *NetworkReceipt, *NetworkReceiptRequest:
 		return appendNetworkMessage(buffer, message)
 	case *Unsubscribe:
 		return encoder.appendUnsubscribe(buffer, message.VNIs)

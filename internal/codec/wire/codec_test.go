@@ -12,6 +12,7 @@ import (
 
 	"bilvane.example/evpn/api/fabric"
 	"bilvane.example/evpn/internal/codec/bgp"
+	"bilvane.example/evpn/internal/core/vrf"
 )
 
 var testEncoder = NewEncoder(65000, 0x0a000001)
@@ -168,6 +169,17 @@ func TestRoundTrip(t *testing.T) {
 func TestNetworkMarkersRoundTrip(t *testing.T) {
 	requireRoundTrip(t, &NetworkMarker{ID: 1 << 63})
 	requireRoundTrip(t, &NetworkReport{ID: 2, Answered: makeIDs[fabric.RouterID](1500), Unanswered: makeIDs[fabric.RouterID](2)})
+}
+
+func TestNetworkOffersAndReceiptsRoundTrip(t *testing.T) {
+	makeVersion := func(index int) vrf.Version {
+		return vrf.Version{Key: vrf.GetDeclarationKey(7, index), Sequence: fabric.MaxSequence, Digest: 1<<31 + uint32(index)}
+	}
+	requireRoundTrip(t, &NetworkOffer{Versions: makeList(maxVersionCount, makeVersion), IsRequest: true})
+	requireRoundTrip(t, &NetworkReceipt{Digests: []BucketDigest{{Bucket: 255, Digest: 1 << 63}}, IsComplete: true})
+	requireRoundTrip(t, &NetworkReceiptRequest{})
+	requireRoundTrip(t, &NetworkRecords{EndsRequest: true})
+	requireRoundTrip(t, &NetworkDigests{Order: 1 << 15})
 }
 
 func drawAddress(property *rapid.T) fabric.Address {

@@ -21,8 +21,13 @@ type Transport interface {
 type Peer struct {
 	// UnloggedUntil is the value for wire.NetworkDigests. Only a reflector sets it.
 	UnloggedUntil fabric.Timestamp
+	// Order is the value for wire.NetworkDigests, and answerOrder the peer's. Only a reflector sets it.
+	Order, answerOrder uint16
 	// unsent has each bucket that the peer may lack a record of, and unsentDefinitions those in which that may be a definition.
 	unsent, unsentDefinitions bucketSet
+	// skipped has the buckets of the arguments of SkipRecords. isReceiptAwaited lasts from RepairSkipped to its answer.
+	skipped          bucketSet
+	isReceiptAwaited bool
 	// isAnswerDue means that the peer has sent its digests, and has not had the end of the answer.
 	isAnswerDue bool
 	// hasSentDigests stays set. isAnswerAwaited ends with the peer's answer.
@@ -52,6 +57,17 @@ func (set *bucketSet) takeFirst() (bucket int) {
 	return bucket
 }
 
+// takeNext removes the first bucket in the wire.NetworkDigests.Order order from a set that is not empty.
+func (set *bucketSet) takeNext(order uint16) (bucket int) {
+	// An odd stride visits every bucket.
+	bucket, stride := int(order)%vrf.BucketCount, int(order)/vrf.BucketCount|1
+	for set[bucket/64]&(1<<(bucket%64)) == 0 {
+		bucket = (bucket + stride) % vrf.BucketCount
+	}
+	set.remove(bucket)
+	return bucket
+}
+
 // Open starts the comparison, unless table is empty. The peer then starts it, unless its own is empty too.
 func (peer *Peer) Open(table *vrf.Table, transport Transport) {
 	if !table.IsEmpty() {
@@ -62,7 +78,7 @@ func (peer *Peer) Open(table *vrf.Table, transport Transport) {
 func (peer *Peer) sendDigests(table *vrf.Table, transport Transport) {
 	if !peer.hasSentDigests {
 		peer.hasSentDigests, peer.isAnswerAwaited, peer.unechoed = true, true, nil
-		transport.Send(&wire.NetworkDigests{Digests: table.GetDigests(), Weight: table.GetWeight(), UnloggedUntil: peer.UnloggedUntil})
+		transport.Send(&wire.NetworkDigests{Digests: table.GetDigests(), Weight: table.GetWeight(), UnloggedUntil: peer.UnloggedUntil, Order: peer.Order})
 	}
 }
 
@@ -94,7 +110,7 @@ func (peer *Peer) ReceiveDigests(table *vrf.Table, transport Transport, message 
 	if peer.sendDigests(table, transport); message.IsPostponed {
 		return
 	}
-	peer.isAnswerDue, peer.hasReceivedDigests = true, true
+	peer.isAnswerDue, peer.hasReceivedDigests, peer.answerOrder = true, true, message.Order
 	for bucket, digest := range table.GetDigests() {
 		if len(message.Digests) == 0 && digest != 0 || len(message.Digests) > 0 && digest != message.Digests[bucket] {
 			peer.unsent.add(bucket)
@@ -157,7 +173,7 @@ func (peer *Peer) SendBuckets(table *vrf.Table, transport Transport, window, bud
 		return budget
 	}
 	for !peer.unsent.isEmpty() && budget > 0 {
-		bucket := peer.unsent.takeFirst()
+		bucket := peer.unsent.takeNext(peer.answerOrder)
 		peer.unsentDefinitions.remove(bucket)
 		for _, record := range table.ListBucket(bucket) {
 			message.Records, budget = append(message.Records, record), budget-record.GetWeight()

@@ -116,3 +116,36 @@ func TestPostponedComparisonIsAwaited(t *testing.T) {
 		}
 	}
 }
+
+func TestConcurrentAnswersSendMostBucketsOnce(t *testing.T) {
+	const networkCount = 2000
+	var table vrf.Table
+	senders, recordCount := make([]endpoint, 6), 0
+	for index := range senders {
+		sender := &senders[index]
+		for id := range networkCount {
+			sender.addNetwork(1 + id)
+		}
+		sender.ReceiveDigests(&sender.table, sender, &wire.NetworkDigests{Order: uint16(12345 * index)})
+	}
+	for slices.ContainsFunc(senders, func(sender endpoint) bool { return sender.HasUnsent() }) {
+		var records []*vrf.Record
+		for index := range senders {
+			sender := &senders[index]
+			sender.output = nil
+			if sender.SendBuckets(&sender.table, sender, testWindow, testBudget); len(sender.output) > 0 {
+				records = append(records, sender.output[0].(*wire.NetworkRecords).Records...)
+			}
+		}
+		for _, record := range records {
+			table.Merge(record)
+			recordCount++
+		}
+		for index := range senders {
+			senders[index].ReceiveReceipt(&senders[index].table, MakeReceipt(&table, records))
+		}
+	}
+	if table.GetWeight() != networkCount || recordCount > networkCount*3/2 {
+		t.Errorf("the table has %d of %d records after %d were sent, expected at most half as many again", table.GetWeight(), networkCount, recordCount)
+	}
+}
