@@ -59,7 +59,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | Wide faults, a join after a site's heal, and high move rates | | needs the full-size fabric |
 | [Steps of over 20 ms](longest-steps.md#what-remains) | | a speed, so `BenchmarkLongestStep` measures it |
 | The reference fabric's cost beside 0.3; many fills at once | | speed, which benchmarks measure |
-| [Concurrent listings](bugs/concurrent-listings-grow-reflector.md); [thousands of interfaces](bugs/idle-interfaces-take-a-core.md) | | their load would disturb the tests with deadlines |
 | A lookup behind heavy loss; single dense runs | | no scenario is listed |
 | A saturated host, and `import: all` | `withdrawal-waits-for-run-queue` | the rest needs the full-size fabric, or a whole machine: the simulator models no CPU time per record |
 

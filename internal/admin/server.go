@@ -37,7 +37,8 @@ type Server struct {
 	stopping   context.Context
 	endStreams context.CancelFunc
 	// started holds the server of each listener.
-	started []*http.Server
+	started  []*http.Server
+	listings listingLimiter
 }
 
 // NewServer returns a server with no operations.
@@ -48,6 +49,7 @@ func NewServer(logger *slog.Logger) *Server {
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}}
 	server.stopping, server.endStreams = context.WithCancel(context.Background())
+	server.listings.turns = make(chan struct{}, maxConcurrentListings)
 	server.http.Handler = http.HandlerFunc(server.serveOperation)
 	return server
 }
@@ -100,6 +102,12 @@ func Handle[Request, Response any](server *Server, operation api.Operation[Reque
 	server.mux.HandleFunc("POST "+string(operation), func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request, isValid := readRequest[Request](writer, httpRequest, sizeLimit)
 		if !isValid {
+			return
+		}
+		if isLargeListing(request) {
+			if err := server.listings.serveListing(writer, httpRequest, func() (any, error) { return handler(attachUserAgent(httpRequest), request) }); err != nil {
+				server.logger.Debug("admin response not sent", "operation", operation, "error", err)
+			}
 			return
 		}
 		var response Response
