@@ -57,6 +57,12 @@ func openRedirection(identity Identity) (*redirection, error) {
 	return opened, nil
 }
 
+// release leaves the next user of the interface no earlier verification.
+func (redirection *redirection) release() {
+	redirection.monitor.invalidateInterface(redirection.guestIndex)
+	redirection.namespaceSockets.release()
+}
+
 func (redirection *redirection) readFormerState() error {
 	guest, err := redirection.handle.LinkByIndex(redirection.guestIndex)
 	if err != nil {
@@ -180,9 +186,19 @@ func (device *Device) prepareLastClose() {
 }
 
 // repairRedirection adds what is missing of the redirection. It returns an error if either interface has been deleted.
-func (device *Device) repairRedirection() error {
+func (device *Device) repairRedirection() (err error) {
 	redirection := device.redirection
-	handle := redirection.handle
+	handle, monitor := redirection.handle, redirection.monitor
+	if !monitor.beginVerification(redirection.guestIndex, redirection.ownIndex) {
+		// Only an interface with a macvlan depends on the rules, and that is always due.
+		_ = redirection.firewall.repairRulesIfDue()
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			monitor.invalidateInterface(redirection.guestIndex)
+		}
+	}()
 	guest, err := handle.LinkByIndex(redirection.guestIndex)
 	if errors.As(err, &netlink.LinkNotFoundError{}) {
 		return errors.New("the interface has been deleted")
@@ -199,7 +215,7 @@ func (device *Device) repairRedirection() error {
 func (device *Device) repairLinks(guest, own netlink.Link) error {
 	redirection := device.redirection
 	handle, firewallErr := redirection.handle, redirection.firewall.repairRulesIfDue()
-	if err := errors.Join(redirectInput(handle, own, redirection.guestIndex, firewallErr), device.redirectGuest(guest, firewallErr)); err != nil {
+	if err := errors.Join(redirection.redirectInput(own, redirection.guestIndex, firewallErr), device.redirectGuest(guest, firewallErr)); err != nil {
 		return err
 	}
 	if own.Attrs().Flags&net.FlagUp == 0 {
@@ -221,8 +237,8 @@ func joinRedirectedGroup(handle *netlink.Handle, member netlink.Link) error {
 }
 
 // redirectInput needs netfilter, whose repair has returned firewallErr, only behind another program's tc filter.
-func redirectInput(handle *netlink.Handle, from netlink.Link, toIndex int, firewallErr error) error {
-	attributes := from.Attrs()
+func (redirection *redirection) redirectInput(from netlink.Link, toIndex int, firewallErr error) error {
+	handle, attributes := redirection.handle, from.Attrs()
 	if err := joinRedirectedGroup(handle, from); err != nil {
 		return err
 	}
@@ -233,6 +249,8 @@ func redirectInput(handle *netlink.Handle, from netlink.Link, toIndex int, firew
 	if !hasOtherFilter {
 		return nil
 	}
+	// The notifications of the macvlan have another index.
+	redirection.monitor.invalidateInterface(attributes.Index)
 	if err = firewallErr; err == nil {
 		err = redirectByMacvlan(handle, attributes.Index, toIndex)
 	}

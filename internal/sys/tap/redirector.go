@@ -63,7 +63,7 @@ func (device *Device) redirectGuest(guest netlink.Link, firewallErr error) error
 			return joinRedirectedGroup(redirection.handle, guest)
 		}
 	}
-	if err := redirectInput(redirection.handle, guest, redirection.ownIndex, firewallErr); err != nil || redirection.redirector == redirectorAbsent {
+	if err := redirection.redirectInput(guest, redirection.ownIndex, firewallErr); err != nil || redirection.redirector == redirectorAbsent {
 		return err
 	}
 	err := device.changeInterface(func(index int) error { return removePrograms(index, redirectorProgramName) })

@@ -12,6 +12,7 @@ import (
 type namespaceSockets struct {
 	handle   *netlink.Handle
 	firewall *hostFirewall
+	monitor  *changeMonitor
 	// inode is not reused while the sockets keep the namespace in existence.
 	inode          uint64
 	referenceCount int
@@ -51,7 +52,13 @@ func acquireSockets(inode uint64) (*namespaceSockets, error) {
 			firewall.close()
 			return nil, err
 		}
-		sockets = &namespaceSockets{handle: handle, firewall: firewall, inode: inode}
+		monitor, err := openChangeMonitor()
+		if err != nil {
+			handle.Close()
+			firewall.close()
+			return nil, err
+		}
+		sockets = &namespaceSockets{handle: handle, firewall: firewall, monitor: monitor, inode: inode}
 		socketsByInode[inode] = sockets
 	}
 	sockets.referenceCount++
@@ -66,5 +73,6 @@ func (sockets *namespaceSockets) release() {
 		delete(socketsByInode, sockets.inode)
 		sockets.handle.Close()
 		sockets.firewall.close()
+		sockets.monitor.close()
 	}
 }
