@@ -9,5 +9,7 @@ The stream does not say that the fabric has lost its table.
 
 **Fix:** the watcher says `not synchronized` while its copy has a location or an IP that its reflector lacks (`TestWatchReportsThatItsCopyIsAheadOfTheReflector`).
 
-**Remains:** the withdrawal is still late, so `core/watch_keeps_address_after_restore` is an expected failure. Taking the state of a restarted reflector was not built: it would also withdraw, or move back, each running VM
-whose rack announces it later, and an orchestrator may act on that.
+**Remains:** the withdrawal is still late, so `core/watch_keeps_address_after_restore` is an expected failure.
+
+**Failed attempt:** the watcher withdrew each address that a serving reflector with a complete mesh lacks. The script then passed. But with the rack process paused for 3 s instead of ended, the watcher withdrew a running VM, and an orchestrator may act on that.
+The present one says `not synchronized`, and then `synchronized again`. No node can tell the two histories apart until the rack returns, and the fabric gives a rack without a link `address_timeout` (300 s). So no watcher can be right in both within the script's 20 s.
