@@ -80,7 +80,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | FRR resets on a PMSI attribute | `gateway/pmsi_attribute_resets_frr_session` | |
 | A first move between two third parties | | a design limit: nothing can probe their hosts |
 | A lagging gateway | `gateway/long_session_delay_reverts_move` | slow corrections: a design limit |
-| [A border router sends to a dead switch while a gateway is silent](bugs/silent-gateway-keeps-dead-next-hop.md) | `gateway/silent_gateway_keeps_dead_next_hop` | |
+| [A bridged third-party host sends to a dead switch while a gateway is silent](bugs/silent-gateway-keeps-dead-alias.md) | `gateway/silent_gateway_keeps_dead_alias` | |
 
 ## VMs, upgrades, operations and security
 

@@ -31,7 +31,7 @@ func (g *Gateway) replaceMACRoutes(key fabric.Key, previous, current *advertisem
 	if current.mobility > 0 {
 		communities = append(communities, bgp.NewMobility(current.mobility))
 	}
-	isUnchanged, options := previous.hasEqualAttributes(current), routeOptions{isLastResort: current.isLastResort}
+	isUnchanged, options := previous.hasEqualAttributes(current), routeOptions{preference: current.preference}
 	for _, former := range previous.ips {
 		if !slices.ContainsFunc(current.ips, func(bound boundIP) bool { return bound.ip == former.ip }) {
 			route.IP = former.ip.Addr()
@@ -97,18 +97,14 @@ func selectIf(isAdvertised bool, nextHop fabric.RouterID) fabric.RouterID {
 	return 0
 }
 
-// lastResortPreference is the LOCAL_PREF of routeOptions.isLastResort.
-const lastResortPreference = bgp.DefaultLocalPreference / 2
-
 // routeOptions selects the attributes that are no extended communities.
-type routeOptions struct{ isLastResort, hasNoExport bool }
+type routeOptions struct {
+	preference  preference
+	hasNoExport bool
+}
 
 func (options routeOptions) appendAttributes(buffer []byte) []byte {
-	preference := uint32(bgp.DefaultLocalPreference)
-	if options.isLastResort {
-		preference = lastResortPreference
-	}
-	if buffer = bgp.AppendAttributesWithPreference(buffer, preference); options.hasNoExport {
+	if buffer = bgp.AppendAttributesWithPreference(buffer, uint32(bgp.DefaultLocalPreference+int(options.preference))); options.hasNoExport {
 		buffer = binary.BigEndian.AppendUint32(append(buffer, bgp.FlagOptional|bgp.FlagTransitive, byte(bgp.AttributeCommunities), 4), bgp.CommunityNoExport)
 	}
 	return buffer

@@ -20,10 +20,14 @@ type exporter struct {
 
 	addresses  workQueue[fabric.Key]
 	staleRacks workQueue[fabric.RackID]
+	// staleDestinations holds the prefixes whose preference may be out of date.
+	staleDestinations []destinationKey
 	// rescans holds the tenant segments in which the next hop of a rack, or the owner of an IPv4 address, has changed.
 	rescans workQueue[fabric.VNI]
 	// rescan is nil unless a pass is unfinished.
 	rescan *segmentRescan
+	// raisedFrom is the time from which a missing reflector may lack changes, and fabric.Never in a complete mesh.
+	raisedFrom fabric.Instant
 
 	// routeCount counts the routes of one exportChanges.
 	routeCount                       int
@@ -41,8 +45,9 @@ type advertisement struct {
 	claimedIP fabric.IPv4
 	subnet    sharedSubnet
 	prefixes  []prefixRoute
-	// isLastResort means that the address is in a shared subnet, and that this gateway knows no usable switch of its rack.
-	isLastResort bool
+	// changedAt is the time of the last change of rack, ips, nextHop or subnet.
+	changedAt  fabric.Instant
+	preference preference
 }
 
 type boundIP struct {
@@ -53,7 +58,7 @@ type boundIP struct {
 // hasEqualAttributes reports whether the routes that both have are equal.
 func (left *advertisement) hasEqualAttributes(right *advertisement) bool {
 	return left.rack == right.rack && left.mobility == right.mobility && left.nextHop == right.nextHop && left.subnet == right.subnet &&
-		left.isLastResort == right.isLastResort
+		left.preference == right.preference
 }
 
 type floodKey struct {
@@ -80,12 +85,12 @@ type exportedRack struct {
 func newExporter() exporter {
 	return exporter{
 		advertised: map[fabric.Key]advertisement{}, racks: map[fabric.RackID]*exportedRack{},
-		claims: map[claimKey]ipClaims{}, floodCounts: map[floodKey]int{},
+		claims: map[claimKey]ipClaims{}, floodCounts: map[floodKey]int{}, raisedFrom: fabric.Never,
 	}
 }
 
 func (e *exporter) hasWork() bool {
-	return e.staleRacks.getLength()+e.addresses.getLength()+e.rescans.getLength() > 0 || e.rescan != nil
+	return e.staleRacks.getLength()+e.addresses.getLength()+e.rescans.getLength()+len(e.staleDestinations) > 0 || e.rescan != nil
 }
 
 // exportChanges handles attachments first, so that a mass withdrawal waits for no address.
@@ -97,6 +102,8 @@ func (g *Gateway) exportChanges() {
 			if rack := e.racks[e.staleRacks.takeFirst()]; rack != nil {
 				g.exportAttachments(rack)
 			}
+		case len(e.staleDestinations) > 0:
+			g.prefixes.exportNextPreference()
 		case e.addresses.getLength() > 0:
 			g.exportAddress(e.addresses.takeFirst())
 		case e.rescans.getLength() > 0 || e.rescan != nil:
@@ -149,9 +156,9 @@ func (g *Gateway) exportAddress(key fabric.Key) {
 		if routed := g.table.GetNetworks().FindSubnet(key.VNI); routed != nil {
 			current.ips = slices.DeleteFunc(current.ips, func(bound boundIP) bool { return routed.IsGateway(bound.ip.Addr()) })
 			current.subnet = g.prefixes.findSharedSubnet(key.VNI)
-			current.isLastResort = e.racks[current.rack].isLastResort(current.subnet)
 			current.prefixes = g.prefixes.listDeclaredRoutes(key, &current)
 		}
+		g.setHostPreference(key.VNI, &previous, &current)
 	}
 	g.replaceMACRoutes(key, &previous, &current)
 	g.prefixes.replacePrefixRoutes(previous.prefixes, current.prefixes)
@@ -307,7 +314,7 @@ type segmentRescan struct {
 	cursor table.Difference
 }
 
-// continueRescan queues the next addresses whose next hop or subnet is out of date, or whose IPv4 address has a binding.
+// continueRescan queues the next addresses whose next hop, subnet or preference is out of date, or whose IPv4 address has a binding.
 // It reports whether the pass is finished.
 func (g *Gateway) continueRescan(rescan *segmentRescan) (isFinished bool) {
 	const addressesPerRoute, addressesPerCall = 8, 1024
@@ -328,7 +335,8 @@ func (g *Gateway) continueRescan(rescan *segmentRescan) (isFinished bool) {
 			if nextHops[rack.id] == 0 {
 				nextHops[rack.id] = rack.selectNextHop(vni, subnet)
 			}
-			if advertised := e.advertised[record.Key]; advertised.nextHop != nextHops[rack.id] || advertised.subnet != subnet || advertised.isLastResort != rack.isLastResort(subnet) {
+			if advertised := e.advertised[record.Key]; advertised.nextHop != nextHops[rack.id] || advertised.subnet != subnet ||
+				advertised.preference != e.selectHostPreference(rack, subnet, advertised.changedAt) {
 				e.addresses.add(record.Key)
 			}
 		}

@@ -89,7 +89,10 @@ func New(settings *config.Reflector, fabricTable Table, speakers Speakers, logge
 	g := &Gateway{
 		segments: settings.Gateway.Segments, asn: settings.ASN, routerID: settings.RouterID, table: fabricTable, speakers: speakers, logger: logger,
 		importer: newImporter(settings.Gateway), exporter: newExporter(), cutOff: cutOffState{racks: map[fabric.RackID]*cutOffRack{}},
-		prefixes: prefixExporter{hosted: map[fabric.VNI]*hostedSegment{}, declarations: map[fabric.VNI]map[fabric.MAC][]*vrf.Record{}, counts: map[prefixRoute]int{}},
+		prefixes: prefixExporter{
+			hosted: map[fabric.VNI]*hostedSegment{}, declarations: map[fabric.VNI]map[fabric.MAC][]*vrf.Record{},
+			counts: map[prefixRoute]int{}, destinations: map[destinationKey]*destination{},
+		},
 		externals: prefixImporter{
 			byPath: map[routeKey]*importedPrefix{}, byRoute: map[prefixKey]*importedPrefix{},
 			copies: map[prefixKey][]*vrf.Record{}, inherited: map[int]bool{},
@@ -169,6 +172,7 @@ func (g *Gateway) Advance(now fabric.Instant) fabric.Instant {
 	g.now = now
 	deadline := g.importChanges()
 	deadline = min(deadline, g.externals.importPrefixes())
+	g.updateRaisedFrom()
 	g.prefixes.exportSubnets()
 	g.exportChanges()
 	if deadline = min(deadline, g.cutOff.advanceCutOffRacks()); g.exporter.hasWork() {

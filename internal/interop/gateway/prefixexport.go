@@ -24,6 +24,8 @@ type prefixExporter struct {
 	declarations map[fabric.VNI]map[fabric.MAC][]*vrf.Record
 	// counts has the number of reasons for each type 5 route.
 	counts map[prefixRoute]int
+	// destinations groups the keys of counts that are no anchors.
+	destinations map[destinationKey]*destination
 	// areSubnetsStale follows a change of any network or subnet, because a conflict concerns others.
 	areSubnetsStale bool
 }
@@ -37,6 +39,21 @@ type sharedSubnet struct {
 type hostedSegment struct {
 	subnet   sharedSubnet
 	switches []fabric.RouterID
+	// changedAt is the latest advertisement.changedAt.
+	changedAt fabric.Instant
+}
+
+type destinationKey struct {
+	l3VNI  fabric.VNI
+	prefix netip.Prefix
+}
+
+// destination is an exported prefix. Its routes have one preference, so that they share the flows.
+type destination struct {
+	switches []fabric.RouterID
+	// changedAt is the time of the last change of switches.
+	changedAt  fabric.Instant
+	preference preference
 }
 
 type prefixRoute struct {
@@ -99,19 +116,60 @@ func (prefixes *prefixExporter) replacePrefixRoutes(previous, current []prefixRo
 	counts := prefixes.counts
 	for _, route := range current {
 		if counts[route]++; counts[route] == 1 {
-			prefixes.setPrefixRoute(route, true)
+			prefixes.changePrefixRoute(route, true)
 		}
 	}
 	for _, route := range previous {
 		if counts[route]--; counts[route] == 0 {
 			delete(counts, route)
-			prefixes.setPrefixRoute(route, false)
+			prefixes.changePrefixRoute(route, false)
+		}
+	}
+}
+
+// changePrefixRoute advertises or withdraws route, and queues its destination if that changes the preference.
+func (prefixes *prefixExporter) changePrefixRoute(route prefixRoute, isAdvertised bool) {
+	if route.isAnchor {
+		prefixes.setPrefixRoute(route, isAdvertised, defaultPreference)
+		return
+	}
+	e, key, now := &prefixes.gateway.exporter, destinationKey{route.l3VNI, route.prefix}, prefixes.gateway.now
+	changed, expected := prefixes.destinations[key], e.selectPreference(now)
+	if changed == nil {
+		changed = &destination{preference: expected}
+		prefixes.destinations[key] = changed
+	}
+	if changed.changedAt = now; changed.preference != expected {
+		e.staleDestinations = append(e.staleDestinations, key)
+	}
+	if prefixes.setPrefixRoute(route, isAdvertised, changed.preference); isAdvertised {
+		changed.switches = append(changed.switches, route.switchID)
+	} else if changed.switches = slices.DeleteFunc(changed.switches, func(id fabric.RouterID) bool { return id == route.switchID }); len(changed.switches) == 0 {
+		delete(prefixes.destinations, key)
+	}
+}
+
+// exportNextPreference updates the first of exporter.staleDestinations.
+func (prefixes *prefixExporter) exportNextPreference() {
+	e := &prefixes.gateway.exporter
+	key := e.staleDestinations[0]
+	if e.staleDestinations = e.staleDestinations[1:]; len(e.staleDestinations) == 0 {
+		e.staleDestinations = nil
+	}
+	stale := prefixes.destinations[key]
+	if stale == nil {
+		return
+	}
+	if expected := e.selectPreference(stale.changedAt); stale.preference != expected {
+		stale.preference = expected
+		for _, switchID := range stale.switches {
+			prefixes.setPrefixRoute(prefixRoute{switchID: switchID, l3VNI: key.l3VNI, prefix: key.prefix}, true, expected)
 		}
 	}
 }
 
 // setPrefixRoute uses an RD per switch, so that the reflector passes every path of a prefix.
-func (prefixes *prefixExporter) setPrefixRoute(exported prefixRoute, isAdvertised bool) {
+func (prefixes *prefixExporter) setPrefixRoute(exported prefixRoute, isAdvertised bool, routePreference preference) {
 	route := bgp.Route{
 		Type: bgp.RoutePrefix, RD: bgp.NewIPv4RD(uint32(exported.switchID), uint16(exported.l3VNI)), Label: uint32(exported.l3VNI),
 		IP: exported.prefix.Addr(), PrefixLength: uint8(exported.prefix.Bits()), Gateway: netip.IPv6Unspecified(),
@@ -119,7 +177,7 @@ func (prefixes *prefixExporter) setPrefixRoute(exported prefixRoute, isAdvertise
 	if route.IP.Is4() {
 		route.Gateway = netip.IPv4Unspecified()
 	}
-	prefixes.gateway.setRouteWith(&route, selectIf(isAdvertised, exported.switchID), routeOptions{hasNoExport: exported.isAnchor},
+	prefixes.gateway.setRouteWith(&route, selectIf(isAdvertised, exported.switchID), routeOptions{preference: routePreference, hasNoExport: exported.isAnchor},
 		prefixes.listRoutingCommunities(exported.switchID, exported.l3VNI)...)
 }
 
