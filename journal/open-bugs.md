@@ -96,7 +96,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
-| [The upgrade in two halves interrupts an FRR border router](bugs/upgrade-interrupts-frr-border-router.md) | `clients/upgrade_interrupts_frr_border_router` | |
 | [`evpn restart` of a rack process loses third-party broadcasts](bugs/rack-restart-loses-third-party-broadcasts.md) | `gateway/rack_restart_loses_third_party_broadcasts` | |
 
 ## Remainders of fixes

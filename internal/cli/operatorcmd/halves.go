@@ -16,6 +16,7 @@ func NewCheckHalvesCommand() *cobra.Command {
 		Short: "Check the division of the nodes for an upgrade in two halves",
 		Long: `Check that the named switches and reflectors, and the others, can each carry all traffic: each rack needs
 a working link in each half, each switch a reflector in its own, and each third-party switch a gateway in each.
+In a fabric with networks, each speaker's gateway with the lowest router ID must be in the second half.
 
 Exit codes: 0 if they can; 1 if not; 2 if a switch or reflector does not answer.`,
 		Example:           "  evpn deploy check-halves rr-1 leaf-1 leaf-3 --inventory inventory.yaml",

@@ -19,13 +19,14 @@ type half struct {
 	// hasRouter has its switches and reflectors, and hasRack the racks with a working link to one of those.
 	hasRouter map[fabric.RouterID]bool
 	hasRack   map[fabric.RackID]bool
-	// hasSpeaker has the standard speakers of its gateways, and maxVTEPCount is the most that one of those hears.
-	hasSpeaker   map[fabric.RouterID]bool
+	// bestGateways has the standard speakers of its gateways, each with its gateway of the lowest router ID.
+	bestGateways map[fabric.RouterID]*Node
+	// maxVTEPCount is the most that one of its gateways hears.
 	maxVTEPCount int
 }
 
 // CheckHalves returns ErrRefused unless firstHalf, and the other switches and reflectors, could each carry all traffic
-// alone. It changes nothing, and uses only operations that earlier releases have.
+// alone, and can be upgraded in that order. It changes nothing, and uses only operations that earlier releases have.
 func (f *Fabric) CheckHalves(ctx context.Context, firstHalf []*Node) error {
 	f = f.withTimeout(f.Timeout)
 	routers := f.ListNodes(api.RoleSwitch, api.RoleReflector, "")
@@ -36,7 +37,8 @@ func (f *Fabric) CheckHalves(ctx context.Context, firstHalf []*Node) error {
 	sessions, sessionErr := AskNodes(ctx, f, routers, (*client.Client).GetPeers)
 	links, linkErr := f.listLinks(ctx, routers)
 	vtepCount, vtepErr := f.countHeardVTEPs(ctx)
-	if err := errors.Join(sessionErr, linkErr, vtepErr); err != nil {
+	hasNetworks, networkErr := f.hasNetworks(ctx)
+	if err := errors.Join(sessionErr, linkErr, vtepErr, networkErr); err != nil {
 		return err
 	}
 	first, second := newHalf("first"), newHalf("second")
@@ -61,6 +63,9 @@ func (f *Fabric) CheckHalves(ctx context.Context, firstHalf []*Node) error {
 			problems = append(problems, fmt.Sprintf("%s has no reflector in the %s half", member.Name, own.name))
 		}
 	}
+	if hasNetworks {
+		problems = append(problems, first.listPreferredGateways(second)...)
+	}
 	if problems = slices.Concat(problems, first.listMissing(second, vtepCount), second.listMissing(first, vtepCount)); len(problems) > 0 {
 		return fmt.Errorf("%w: the upgrade would interrupt traffic: %s", ErrRefused, JoinNames(problems))
 	}
@@ -84,8 +89,17 @@ func (f *Fabric) countHeardVTEPs(ctx context.Context) (int, error) {
 	return len(isHeard), err
 }
 
+func (f *Fabric) hasNetworks(ctx context.Context) (bool, error) {
+	source, err := f.SelectSource(ctx)
+	if err != nil {
+		return false, err
+	}
+	networks, err := AskNode(ctx, f, source, client.Bind(api.ListNetworks, api.NetworkFilter{Limit: 1}))
+	return len(networks) > 0, err
+}
+
 func newHalf(name string) *half {
-	return &half{name: name, hasRouter: map[fabric.RouterID]bool{}, hasRack: map[fabric.RackID]bool{}, hasSpeaker: map[fabric.RouterID]bool{}}
+	return &half{name: name, hasRouter: map[fabric.RouterID]bool{}, hasRack: map[fabric.RackID]bool{}, bestGateways: map[fabric.RouterID]*Node{}}
 }
 
 func (side *half) addRouter(member *Node, status *api.Status, peers []api.PeerInfo) {
@@ -101,8 +115,8 @@ func (side *half) addRouter(member *Node, status *api.Status, peers []api.PeerIn
 	}
 	side.maxVTEPCount = max(side.maxVTEPCount, detail.Gateway.HeardVTEPCount)
 	for _, peer := range peers {
-		if peer.Role == api.StandardRole && peer.IsConnected() {
-			side.hasSpeaker[peer.RouterID] = true
+		if best := side.bestGateways[peer.RouterID]; peer.Role == api.StandardRole && peer.IsConnected() && (best == nil || member.RouterID < best.RouterID) {
+			side.bestGateways[peer.RouterID] = member
 		}
 	}
 }
@@ -110,14 +124,25 @@ func (side *half) addRouter(member *Node, status *api.Status, peers []api.PeerIn
 // listMissing describes what only other reaches. No operation names the VTEPs that a gateway hears. So unless one hears
 // all vtepCount of them, their speakers stand for them.
 func (side *half) listMissing(other *half, vtepCount int) (problems []string) {
-	for _, id := range slices.Sorted(maps.Keys(other.hasSpeaker)) {
-		if side.maxVTEPCount < vtepCount && !side.hasSpeaker[id] {
+	for _, id := range slices.Sorted(maps.Keys(other.bestGateways)) {
+		if side.maxVTEPCount < vtepCount && side.bestGateways[id] == nil {
 			problems = append(problems, fmt.Sprintf("third-party speaker %v has no gateway in the %s half", id, side.name))
 		}
 	}
 	for _, rack := range slices.Sorted(maps.Keys(other.hasRack)) {
 		if !side.hasRack[rack] {
 			problems = append(problems, fmt.Sprintf("rack %d has no working link in the %s half", rack, side.name))
+		}
+	}
+	return problems
+}
+
+// listPreferredGateways describes each gateway of the first half whose routes a speaker prefers to those of second (RFC 4271 section 9.1.2.2).
+// Gateways of 0.4 export no anchors, so its restart would make FRR delete the Router's MACs of second (journal/frr-anchor-routes.md).
+func (side *half) listPreferredGateways(second *half) (problems []string) {
+	for _, id := range slices.Sorted(maps.Keys(side.bestGateways)) {
+		if own, other := side.bestGateways[id], second.bestGateways[id]; other != nil && own.RouterID < other.RouterID {
+			problems = append(problems, fmt.Sprintf("%s must be in the second half, because third-party speaker %v prefers its routes", own.Name, id))
 		}
 	}
 	return problems

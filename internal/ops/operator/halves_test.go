@@ -17,15 +17,19 @@ func TestEachHalfNeedsEveryRackAReflectorAndAGateway(t *testing.T) {
 	for _, testCase := range []struct {
 		firstHalf []int
 		// speakers has the speaker of each reflector, or zero if that is no gateway.
-		speakers [2]fabric.RouterID
-		expected string
+		speakers     [2]fabric.RouterID
+		networkCount int
+		expected     string
 	}{
-		{[]int{1, 3}, [2]fabric.RouterID{9, 9}, "<nil>"},
-		{[]int{1, 3}, [2]fabric.RouterID{8, 9}, "<nil>"},
-		{[]int{1, 3}, [2]fabric.RouterID{9, 0}, "speaker 0.0.0.9 has no gateway in the second half"},
-		{[]int{2, 4}, [2]fabric.RouterID{9, 0}, "speaker 0.0.0.9 has no gateway in the first half"},
-		{[]int{1, 4}, [2]fabric.RouterID{9, 9}, "leaf-1 has no reflector in the second half"},
-		{[]int{1, 3, 4}, [2]fabric.RouterID{9, 9}, "rack 1 has no working link in the second half"},
+		{[]int{1, 3}, [2]fabric.RouterID{9, 9}, 0, "<nil>"},
+		{[]int{1, 3}, [2]fabric.RouterID{8, 9}, 0, "<nil>"},
+		{[]int{1, 3}, [2]fabric.RouterID{9, 0}, 0, "speaker 0.0.0.9 has no gateway in the second half"},
+		{[]int{2, 4}, [2]fabric.RouterID{9, 0}, 0, "speaker 0.0.0.9 has no gateway in the first half"},
+		{[]int{1, 4}, [2]fabric.RouterID{9, 9}, 0, "leaf-1 has no reflector in the second half"},
+		{[]int{1, 3, 4}, [2]fabric.RouterID{9, 9}, 0, "rack 1 has no working link in the second half"},
+		{[]int{1, 3}, [2]fabric.RouterID{9, 9}, 1, "rr-1 must be in the second half, because third-party speaker 0.0.0.9 prefers its routes"},
+		{[]int{2, 4}, [2]fabric.RouterID{9, 9}, 1, "<nil>"},
+		{[]int{1, 3}, [2]fabric.RouterID{8, 9}, 1, "<nil>"},
 	} {
 		f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
 		for index, speaker := range testCase.speakers {
@@ -33,6 +37,7 @@ func TestEachHalfNeedsEveryRackAReflectorAndAGateway(t *testing.T) {
 			status.Detail = fmt.Appendf(nil, `{"gateway": {"heard_vteps": %d}}`, min(speaker, 1))
 			f.addMockNode(t, fmt.Sprint("rr-", index+1), api.RoleReflector, func() api.Status { return status }, func(server *admin.Server) {
 				handleConstant(server, api.GetPeers, []api.PeerInfo{{RouterID: speaker, Role: api.StandardRole, State: "synchronized"}})
+				handleConstant(server, api.ListNetworks, make([]api.Network, testCase.networkCount))
 				handleConstant(server, api.GetEthernetSegments, []api.EthernetSegmentInfo{{Rack: 9, Members: []api.MemberInfo{{Switch: 9, IsThirdParty: true, IsReachable: true}}}})
 			})
 		}

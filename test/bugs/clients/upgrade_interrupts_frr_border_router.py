@@ -5,8 +5,8 @@ An FRR border router has a gateway in each half, and 'deploy check-halves' accep
 gateway in step 3 until that gateway serves again, 3.3 s in this small fabric, no packet of FRR reaches a VM.
 
 Cause: the gateways of 0.4 export no anchor routes, so FRR 8.4 deletes the Router's MACs of the second half when its best paths change
-(journal/bugs/gateway-restart-disconnects-frr-border-router.md). The steps do not mention it.
---control puts reflector-2, whose routes FRR does not prefer, in the first half.
+(journal/bugs/gateway-restart-disconnects-frr-border-router.md). Step 1 must accept one order of the halves, and that must keep the traffic.
+--control tries only reflector-2, whose routes FRR does not prefer, in the first half.
 """
 import os
 import signal
@@ -39,7 +39,17 @@ def start_border_router(fabric):
 
 def check_product(fabric, is_control):
     current, previous = fabric.binary, os.path.abspath(os.environ["EVPN_RELEASE_0_4"])
-    first_reflector = "reflector-2" if is_control else "reflector-1"
+
+    def run_evpn(binary, arguments, name):
+        subprocess.run([binary, *arguments.split(), "--admin", fabric.get_socket_path(name)], check=True)
+
+    def is_accepted(reflector):
+        return subprocess.run([current, "deploy", "check-halves", reflector, "switch-1", "--admin", fabric.directory]).returncode == 0
+
+    def check_flow(steps, flow):
+        time.sleep(3)
+        lost_count, _, longest_loss = flow.stop_sending()
+        fabric.check_true(f"steps {steps} interrupt the flow from FRR for less than 1 s", longest_loss < 1, f"{lost_count} lost, for up to {longest_loss} s")
 
     def upgrade_node(name):
         fabric.stop_node(name, signal.SIGTERM)
@@ -60,16 +70,27 @@ def check_product(fabric, is_control):
         require_condition(lambda: fabric.get_status(name)["detail"]["gateway"]["heard_vteps"] == 1, f"{name} has the routes of FRR", 20)
     require_condition(lambda: "via" in frr.run_command(f"ip route show {guest.ip}"), "FRR has a route to the VM", 20)
     time.sleep(3)
-    subprocess.run([current, "deploy", "check-halves", first_reflector, "switch-1", "--admin", fabric.directory], check=True)
+    reflectors = ["reflector-1", "reflector-2"]
+    if is_control or not is_accepted(reflectors[0]):
+        reflectors.reverse()
+    fabric.check_true("step 1 accepts one order of the halves", is_accepted(reflectors[0]), f"{reflectors[0]} is first")
+
     flow = Flow(frr, guest, interval=0.02)
-    subprocess.run([previous, "drain", "switch-1", "--admin", fabric.get_socket_path("switch-1")], check=True)
+    run_evpn(previous, "drain switch-1", "switch-1")
     upgrade_node("switch-1")
     time.sleep(2)
-    upgrade_node(first_reflector)
-    subprocess.run([current, "deploy", "ready", "--admin", fabric.get_socket_path("switch-1")], check=True)
-    time.sleep(3)
-    lost_count, _, longest_loss = flow.stop_sending()
-    fabric.check_true("steps 2 and 3 interrupt the flow from FRR for less than 1 s", longest_loss < 1, f"{lost_count} lost, for up to {longest_loss} s")
+    upgrade_node(reflectors[0])
+    run_evpn(current, "deploy ready", "switch-1")
+    check_flow("2 and 3", flow)
+
+    flow = Flow(frr, guest, port=7001, interval=0.02)
+    run_evpn(current, "undrain switch-1", "switch-1")
+    run_evpn(previous, "drain --force switch-2", "switch-2")
+    upgrade_node("switch-2")
+    upgrade_node(reflectors[1])
+    run_evpn(current, "undrain switch-2", "switch-2")
+    fabric.wait_until_settled(*fabric.configs)
+    check_flow("4 and 5", flow)
 
 
 run_scenario(check_product)
