@@ -28,3 +28,18 @@ func CallUntilAnswered[Request, Response any](ctx context.Context, operation api
 		}
 	}
 }
+
+// RepeatAfterRestart runs call, which waits for the node, again each time that the node has ended before its answer, and
+// answers within 10 s. CallUntilAnswered counts that time from the first call instead.
+func (client *Client) RepeatAfterRestart(ctx context.Context, call func() error) error {
+	for {
+		err := call()
+		if err == nil || api.GetErrorCode(err) != "" || ctx.Err() != nil {
+			return err
+		}
+		// An agent's certificate gets a refusal, which is an answer too.
+		if _, err := CallUntilAnswered(ctx, api.GetStatus, client, api.Empty{}); err != nil && !IsRefusal(err) {
+			return err
+		}
+	}
+}

@@ -165,15 +165,19 @@ func (server *Server) serveListener(httpServer *http.Server, listener net.Listen
 }
 
 // FinishRequests accepts no further request, and waits up to finishTimeout for the responses to those in
-// progress. Without it, a client could not tell whether its change was made.
+// progress. It aborts the others. Without it, a client could not tell whether its change was made.
 func (server *Server) FinishRequests() {
 	server.endStreams()
 	ctx, cancel := context.WithTimeout(context.Background(), finishTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	for _, httpServer := range server.started {
-		// It fails at the timeout, and Close then aborts the remaining requests.
-		group.Go(func() { _ = httpServer.Shutdown(ctx) })
+		group.Go(func() {
+			if httpServer.Shutdown(ctx) != nil {
+				// The error of a stopped loop would reach the client as a refusal, which it does not repeat.
+				_ = httpServer.Close()
+			}
+		})
 	}
 	group.Wait()
 }

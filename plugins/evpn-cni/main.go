@@ -126,15 +126,10 @@ func (n *network) attachPort(ctx context.Context, vm *api.VM, container *contain
 }
 
 func (n *network) waitUntilDurable(ctx context.Context, vm *api.VM) error {
-	_, err := n.rackProcess.WaitUntilDurable(ctx, vm.GetName())
-	for api.GetErrorCode(err) == "" && err != nil && ctx.Err() == nil {
-		// The rack process restarts.
-		if _, err = client.CallUntilAnswered(ctx, api.GetStatus, n.rackProcess, api.Empty{}); err != nil {
-			break
-		}
-		_, err = n.rackProcess.WaitUntilDurable(ctx, vm.GetName())
-	}
-	if err != nil {
+	if err := n.rackProcess.RepeatAfterRestart(ctx, func() error {
+		_, err := n.rackProcess.WaitUntilDurable(ctx, vm.GetName())
+		return err
+	}); err != nil {
 		return fmt.Errorf("wait until the fabric has acknowledged %v: %w", vm.MAC, err)
 	}
 	return nil

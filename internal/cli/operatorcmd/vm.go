@@ -313,6 +313,23 @@ func (options *vmOptions) listFabricVMs(command *cobra.Command) error {
 	return err
 }
 
+// waitForVM outlasts a restart of the rack process, but fails at once if that is not running at first.
+func (options *vmOptions) waitForVM(ctx context.Context, timeout time.Duration) (vm api.VMStatus, err error) {
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(vmCallTimeout))
+	defer cancel()
+	if _, err := options.client.GetStatus(ctx); err != nil && !client.IsRefusal(err) {
+		return vm, err
+	}
+	err = options.client.RepeatAfterRestart(ctx, func() (err error) {
+		// A timeout of zero would select the default.
+		remaining := max(time.Until(deadline), time.Millisecond)
+		vm, err = api.WaitForVM.Call(ctx, options.client, api.WaitRequest{VMName: options.vm.GetName(), TimeoutSeconds: remaining.Seconds()})
+		return err
+	})
+	return vm, err
+}
+
 func newWaitCommand() *cobra.Command {
 	var options vmOptions
 	var timeout time.Duration
@@ -324,9 +341,7 @@ func newWaitCommand() *cobra.Command {
 			if timeout <= 0 {
 				return fmt.Errorf("--timeout is %v, expected a positive duration", timeout)
 			}
-			ctx, cancel := context.WithTimeout(command.Context(), timeout+vmCallTimeout)
-			defer cancel()
-			vm, err := api.WaitForVM.Call(ctx, options.client, api.WaitRequest{VMName: options.vm.GetName(), TimeoutSeconds: timeout.Seconds()})
+			vm, err := options.waitForVM(command.Context(), timeout)
 			if err == nil {
 				err = result.Write(command, vm, writeVMs(vm))
 			}
