@@ -81,6 +81,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A first move between two third parties | | a design limit: nothing can probe their hosts |
 | A lagging gateway | `gateway/long_session_delay_reverts_move` | slow corrections: a design limit |
 | [A bridged third-party host sends to a dead switch while a gateway is silent](bugs/silent-gateway-keeps-dead-alias.md) | `gateway/silent_gateway_keeps_dead_alias` | |
+| [An IP failover between steps 3 and 4 of the upgrade is late for a border router](bugs/upgrade-delays-ip-failover.md) | `clients/upgrade_delays_ip_failover` | |
 
 ## VMs, upgrades, operations and security
 
