@@ -246,8 +246,8 @@
   explore: TestAfterSetup/returning-reflector
 - name: answer-outlives-its-readiness
   file: internal/replication/replica/client_feeds.go
-  old: "if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {"
-  new: "if f.client.isReviewDue = true; f.client.isReviewDue {"
+  old: "if isSame && slices.Equal(received.Unreached, previous.Unreached) {"
+  new: "if f.client.isReviewDue = true; f.client.isReviewDue || isSame {"
   explore: TestAfterSetup/outdated-empty-answer
 - name: staged-record-outlives-a-collection
   file: internal/replication/replica/client.go
@@ -890,3 +890,8 @@
   old: " && openQuery == 0"
   new: ""
   test: internal/edge TestAnswerToMarkerOutlastsPauseOfAnnouncements
+- name: join-of-a-forgotten-table-awaits-no-skip
+  file: internal/replication/replica/client_provisional.go
+  old: "return isLeft || vni <= joins.highestStartVNI"
+  new: "return isLeft"
+  test: internal/lab/sim TestJoinOfAForgottenTenantSegmentWaitsOnlyForTheSkip

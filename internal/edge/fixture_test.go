@@ -93,7 +93,7 @@ func (f *fixture) connectReflector() {
 	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
 	answerSubscriptions(f.reflector)
 	f.reflector.Send(&wire.Addresses{Records: []fabric.Address{localAddress}})
-	f.send(newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
+	f.send(newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true, HighestVNI: fabric.MaxVNI})
 }
 
 // addReflector configures and connects a second reflector, which has sent only its Introduction.

@@ -81,7 +81,7 @@ func (s *Switch) CheckComplete(vni fabric.VNI) error {
 	if vni == 0 && !s.device.HasFilledTable {
 		return fmt.Errorf("%w: the switch is filling its first table", node.ErrNotReady)
 	}
-	if tenant := s.tenants.Find(vni); tenant != nil && !tenant.IsComplete() && tenant.GetState() != node.SegmentOnDemand {
+	if tenant := s.tenants.Find(vni); tenant != nil && (tenant.IsProvisional() || !tenant.IsComplete() && tenant.GetState() != node.SegmentOnDemand) {
 		return fmt.Errorf("%w: the switch is joining tenant segment %d", node.ErrNotReady, vni)
 	}
 	return nil

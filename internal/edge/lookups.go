@@ -53,7 +53,7 @@ func (host partialHost) InstallFill(now fabric.Instant, imported *replica.Import
 // CheckResolved is CheckComplete for the record of mac and the owners of ip, either of which may be zero. It starts their lookups.
 func (s *Switch) CheckResolved(now fabric.Instant, vni fabric.VNI, mac fabric.MAC, ip fabric.IP) error {
 	tenant := s.tenants.Find(vni)
-	if !s.device.HasTable || tenant == nil || !tenant.IsPartial() {
+	if !s.device.HasTable || tenant == nil || !tenant.IsPartial() || tenant.IsProvisional() {
 		return s.CheckComplete(vni)
 	}
 	isMACResolved, isIPResolved := mac == 0 || s.tenants.LookUpAddress(now, tenant, mac), s.tenants.LookUpIP(now, tenant, ip)

@@ -108,7 +108,7 @@ func listMessages(count int) []Message {
 		&Gaps{}, &Gaps{fabric.Gaps("").Add(fabric.Span{End: 1}).Add(fabric.Span{Start: 2, End: 1 << 62})},
 		&Numbering{Origins: []NumberingOrigin{{}, {1 << 31, 1 << 63}}, Relayed: []RelayedNumber{{1, 1 << 47}, {}}},
 		&Numbering{First: 1 << 63, Count: 1 << 31}, &ReceiptRequest{}, &RelayOffer{}, &RelayRequest{}, &Receipts{Ranges: []Receipt{{Reflector: 1 << 31, Incarnation: 1 << 63, First: 1, End: 1 << 63}}},
-		&Readiness{IsComplete: true, IsProvisional: true, CopyEpoch: 1 << 31, Unreached: makeIDs[fabric.RouterID](2)}, &Lease{Epoch: 1 << 31, Token: 1<<31 + 1, IsStandby: true},
+		&Readiness{IsComplete: true, IsProvisional: true, IsOverdue: true, CopyEpoch: 1 << 31, HighestVNI: fabric.MaxVNI, Unreached: makeIDs[fabric.RouterID](2)}, &Lease{Epoch: 1 << 31, Token: 1<<31 + 1, IsStandby: true},
 		&Signal{Kind: Resumed}, &Barrier{ID: 1 << 63}, &BarrierAck{ID: 2, IsRefused: true},
 		&ClockRequest{SentAt: 1}, &ClockReply{SentAt: 1, Time: 2, IsEstablished: true, Lag: 3, FarthestRoundTrip: 4}, &ClockStep{Step: 3},
 		&Adjacency{Reflector: 1, Sequence: 2, Reflectors: makeIDs[fabric.RouterID](2), Switches: makeIDs[fabric.RouterID](1500), Lagging: makeIDs[fabric.RouterID](1), Missing: makeIDs[fabric.RouterID](3)},

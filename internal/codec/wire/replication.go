@@ -114,9 +114,13 @@ type Readiness struct {
 	// That completes no starting switch. Without IsComplete, the reflector has flushed every source that is not silent,
 	// and gives partial answers to joins. A switch sends a Readiness with only this field to accept those.
 	IsProvisional bool
+	// IsOverdue accompanies partial answers once every source that they omit is skipped. The reflector has lost its table, and waits longer.
+	IsOverdue bool
 	// CopyEpoch is zero unless the reflector takes the switch's copies of other racks' records. It changes
 	// whenever some may have been ignored.
 	CopyEpoch uint32
+	// HighestVNI is the highest tenant segment that the reflector's process had known when it last changed its completeness.
+	HighestVNI fabric.VNI
 	// Unreached lists the reflectors that were skipped.
 	Unreached []fabric.RouterID
 }
@@ -204,6 +208,7 @@ func appendReplication(output writer, message Message) writer {
 		output = output.begin(subtypeRevocation)
 	case *Readiness:
 		output = output.begin(subtypeReadiness).putBool(message.IsComplete).putBool(message.IsProvisional).putInteger(uint64(message.CopyEpoch), 4)
+		output = output.putBool(message.IsOverdue).putInteger(uint64(message.HighestVNI), 3)
 		output, _ = putList(output, message.Unreached, MaxListLength)
 	case *Numbering:
 		output = output.begin(subtypeNumbering).putNumbering(message)
@@ -305,6 +310,7 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 	case subtypeReadiness:
 		readiness := &storage.readiness
 		readiness.IsComplete, readiness.IsProvisional, readiness.CopyEpoch = input.readBool(), input.readBool(), uint32(input.readInteger(4))
+		readiness.IsOverdue, readiness.HighestVNI = input.readBool(), fabric.VNI(input.readInteger(3))
 		readiness.Unreached = readList(input, readiness.Unreached, isValidRouterID)
 		return readiness
 	case subtypeNumbering:

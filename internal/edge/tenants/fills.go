@@ -89,7 +89,7 @@ func (s *Set) AdvanceScans(now fabric.Instant, onRecords func([]fabric.Address))
 		}
 		if onRecords(records); isDone {
 			index.scan, index.racks, scans.tenants = nil, nil, slices.Delete(scans.tenants, 0, 1)
-			s.Observer.ObserveSegment(now, tenant.VNI(), node.SegmentComplete)
+			s.ConfirmJoin(now, tenant)
 		}
 	}
 	if len(scans.tenants) == 0 {
@@ -101,7 +101,7 @@ func (s *Set) AdvanceScans(now fabric.Instant, onRecords func([]fabric.Address))
 
 // GetObservedState is GetState as the observer has been told it.
 func (tenant *Segment) GetObservedState() node.SegmentState {
-	if tenant.isScanning() {
+	if tenant.isScanning() || tenant.IsProvisional() && tenant.IsComplete() {
 		return node.SegmentFilling
 	}
 	return tenant.state

@@ -75,6 +75,8 @@ func (h *switchHost) InstallTable(fabric.Instant, *replica.Import) {
 	h.recordLocation()
 }
 
+func (*switchHost) ConfirmTable(fabric.Instant, *replica.Import) {}
+
 func (h *switchHost) MergeAddress(_ fabric.Instant, imported *replica.Import, record *fabric.Address, _ bool) bool {
 	_, isApplied := imported.Merge(record)
 	if isApplied {

@@ -24,6 +24,8 @@ type ClientHost interface {
 	JoinSegment(now fabric.Instant, vni fabric.VNI) *Import
 	// InstallTable follows the replacement of a joining import's empty table by its complete one.
 	InstallTable(now fabric.Instant, imported *Import)
+	// ConfirmTable follows the end of Import.IsProvisional.
+	ConfirmTable(now fabric.Instant, imported *Import)
 	// MergeAddress and MergeBinding merge record into a complete import, and report whether it was newer.
 	MergeAddress(now fabric.Instant, imported *Import, record *fabric.Address, isBulk bool) bool
 	MergeBinding(now fabric.Instant, imported *Import, record *fabric.Binding, isBulk bool) bool
@@ -83,13 +85,14 @@ type Client struct {
 	// joinSerial counts the calls of Join.
 	joinSerial uint64
 	// isLearning follows StartLearning.
-	isLearning bool
-	pending    pendingTable
-	changeRate node.RateMeter
-	left       leftTables
-	lookups    lookups
-	collection collection
-	chunk      chunk
+	isLearning  bool
+	pending     pendingTable
+	changeRate  node.RateMeter
+	left        leftTables
+	provisional provisionalJoins
+	lookups     lookups
+	collection  collection
+	chunk       chunk
 }
 
 // Import is one imported tenant segment. Its table is empty until it is complete.
@@ -111,8 +114,8 @@ type Import struct {
 	// joinSerial is that of the Client before this join.
 	joinSerial uint64
 	// stagedIndex is the position in Client.staged, while staging is set.
-	stagedIndex int32
-	isComplete  bool
+	stagedIndex               int32
+	isComplete, isProvisional bool
 }
 
 // NewClient returns a replica without feeds or imports.
@@ -160,6 +163,7 @@ func (c *Client) Leave(imported *Import) bool {
 		f.left = append(f.left, imported.VNI())
 	}
 	imported.subscribed, imported.queued = 0, 0
+	c.provisional.recordLeave(imported)
 	c.left.add(imported, imported.Segment)
 	c.endPartial(imported)
 	return true

@@ -291,13 +291,17 @@ func (f *Feed) receiveMarker(now fabric.Instant, marker *wire.Marker) error {
 func (f *Feed) receiveReadiness(received *wire.Readiness) {
 	previous := f.readiness
 	f.readiness, f.readiness.Unreached = *received, slices.Clone(received.Unreached)
+	if c := f.client; !c.hasBeenComplete {
+		c.provisional.highestStartVNI = max(c.provisional.highestStartVNI, received.HighestVNI)
+	}
 	if received.CopyEpoch != previous.CopyEpoch && received.CopyEpoch != 0 {
 		f.restartCopies()
 	}
 	if received.IsComplete && !previous.IsComplete {
 		f.renewHostingRacks()
 	}
-	if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {
+	isSame := received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && received.IsOverdue == previous.IsOverdue
+	if isSame && slices.Equal(received.Unreached, previous.Unreached) {
 		return
 	}
 	f.hasCatchUpEnd = false

@@ -48,12 +48,15 @@ type partialTable struct {
 // IsPartial reports whether the table is in effect, and holds only the resolved keys.
 func (imported *Import) IsPartial() bool { return imported.partial != nil && imported.isComplete }
 
-// IsResolved reports whether the table has the current record of mac, if there is one.
+// IsResolved reports whether the table has the current record of mac, if there is one. A miss in a provisional table is no absence.
 func (imported *Import) IsResolved(mac fabric.MAC) bool {
-	if imported.partial == nil {
+	if imported.partial == nil && !imported.isProvisional {
 		return imported.isComplete
 	}
 	_, isKnown := imported.Get(mac)
+	if imported.partial == nil {
+		return isKnown
+	}
 	_, isAbsent := imported.partial.absent[mac]
 	_, isRemoved := imported.partial.removed[mac]
 	return isKnown || isAbsent || isRemoved

@@ -120,6 +120,7 @@ func (c *Client) Advance(now fabric.Instant) {
 	c.startFills()
 	c.requestUrgentCopies()
 	c.reviewStaged(now)
+	c.confirmProvisional(now)
 	c.advanceLookups(now)
 }
 
@@ -152,15 +153,23 @@ func (c *Client) reviewStaged(now fabric.Instant) {
 		if st == nil || c.isFilling(imported) && c.isFillSuspended(st) {
 			continue
 		}
-		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^choice.answering != 0 {
-			st.reportedAt = 0
-		} else if !imported.isComplete || !c.reportLacking(now, imported, choice.preferred) {
+		if c.reviewImport(now, imported, choice) {
 			c.commitStaging(now, imported)
 			budget -= imported.CountRecords() + localRecordCost*imported.CountTracked()
-			continue
 		}
-		c.requestCopies(imported, choice)
 	}
+}
+
+// reviewImport asks for the copies that the staged table of imported still needs.
+func (c *Client) reviewImport(now fabric.Instant, imported *Import, choice feedChoice) (mayCommit bool) {
+	st := imported.staging
+	if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^choice.answering != 0 {
+		st.reportedAt = 0
+	} else if !imported.isComplete || !c.reportLacking(now, imported, choice.preferred) {
+		return true
+	}
+	c.requestCopies(imported, choice)
+	return c.hasBeenComplete && !imported.isComplete && imported.partial == nil && c.advanceProvisional(imported, choice)
 }
 
 // feedChoice holds the feeds that answer joins, and those of them that do not lag.

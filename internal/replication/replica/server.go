@@ -71,6 +71,8 @@ type Server struct {
 	host        ServerHost
 	incarnation wire.Incarnation
 	segments    table.Index[fabric.VNI, serverSegment]
+	// highestVNI is the highest key that segments has had.
+	highestVNI fabric.VNI
 	// sortedVNIs caches the keys of segments. freeOrdinals holds those of deleted ones.
 	sortedVNIs   []fabric.VNI
 	freeOrdinals []uint32
@@ -155,7 +157,7 @@ func (s *Server) getOrCreate(vni fabric.VNI) *serverSegment {
 		s.byOrdinal = append(s.byOrdinal, segment)
 	}
 	s.segments.Set(vni, segment)
-	s.sortedVNIs = nil
+	s.sortedVNIs, s.highestVNI = nil, max(s.highestVNI, vni)
 	return segment
 }
 
