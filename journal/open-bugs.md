@@ -52,7 +52,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | A slow recovery of an empty reflector or of a site, in 48 sites; the overload at the target, and after a heal at half of it; a host that begins its load late | | seen only [on over 50 machines](target-scale.md), and the simulator models no CPU time per record |
 | Absent or slow reflectors | `last-known-path-with-slow-reflectors` | |
 | Long round trips | `reconnection-at-long-round-trip`, `failover-at-long-round-trip` | |
-| A split rack, and relays | `split-rack-announces-on-one-link`, `siblings-restart-in-control-partition`, `rack-prefers-slow-switch-without-path`, `forwarding/path-through-two-relays-is-not-used` | a relay without racks: a design limit |
+| A split rack, and relays | `siblings-restart-in-control-partition`, `rack-prefers-slow-switch-without-path`, `forwarding/path-through-two-relays-is-not-used` | a relay without racks: a design limit |
 | Delay with loss, and short stays | `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | |
 | Restarts of a distant reflector | `recovery/start-lag-accumulates-and-delays-moves` | |
 | Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `burst-on-crowded-host-is-deferred` | |

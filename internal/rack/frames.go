@@ -89,10 +89,17 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 		bridge.host.counters.NoLink++
 		return nil
 	}
-	link.traffic.CountSent(len(frame))
-	if bridge.host.counters.FramesSent++; isSteered {
+	if isSteered {
 		bridge.host.counters.Steered++
 	}
+	bridge.sendOnLink(now, rack, link, source, frame, origin)
+	return link
+}
+
+// sendOnLink is sendLinkFrame on link.
+func (bridge *bridge) sendOnLink(now fabric.Instant, rack *rack, link *link, source *vm, frame []byte, origin frameOrigin) {
+	link.traffic.CountSent(len(frame))
+	bridge.host.counters.FramesSent++
 	lastSeen := link.token.getLastSeen(now, source.seenAt)
 	lastSeen.LocationEpoch, lastSeen.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
 	if source.isLocationEpochRestored() && !source.hasPort && !source.isManaged {
@@ -120,7 +127,6 @@ func (bridge *bridge) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, 
 	}
 	bridge.host.Migrator.retainCopy(now, rack, link, &output)
 	bridge.host.sendOnChannel(channel, link, &output)
-	return link
 }
 
 // dateFrame precedes the sending of a port's multicast frame. Another guest of rack may get that and migrate before the

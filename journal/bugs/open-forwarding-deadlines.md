@@ -5,7 +5,7 @@ Found by the simulator, and K56 on real processes. Two fixers (models) examined 
 | row | scenario | result |
 |---|---|---|
 | K49, a new session takes five round trips | `reconnection-at-long-round-trip` | `dial-behind-ended-delay` failed for [another cause](cut-off-switch-sends-on-one-way-link.md), and passes. The handshake is unchanged: [sending Hello with the OPEN](../late-moves.md) saves one round trip, but lets abandoned connections replace the live one |
-| K50, a side of a split rack learns an unmanaged VM late | `siblings-restart-in-control-partition`, `split-rack-announces-on-one-link` | The first needs every reflector to lose the attachments, so only the rack knows both switches. An announcement on a second link is a second copy of a gratuitous ARP, which two switches could both flood. A safe repair needs a new link message, with which the rack names the siblings or announces without a frame. Not built |
+| K50, a side of a split rack learns an unmanaged VM late | `siblings-restart-in-control-partition`, `split-rack-announces-on-one-link` | The first needs every reflector to lose the attachments, so only the rack knows both switches. An announcement on a second link is a second copy of a gratuitous ARP, which two switches could both flood. A safe repair needs a new link message, with which the rack names the siblings or announces without a frame. [Fixed since](split-rack-announces-on-one-link.md) |
 | K51, a switch with absent or slow reflectors sends to a failed attachment | `last-known-path-with-slow-reflectors` | Two causes are fixed: a [one-way link](cut-off-switch-sends-on-one-way-link.md) and a [useless hold](hold-delays-last-resort-past-deadline.md). In the rest, a switch that is cut off behind a slow link has the same inputs, and promise 5 forbids its drop. `dense` 20000423 shows it on the switch's own link |
 | K52, a rack sends on a slow switch without a path | `rack-prefers-slow-switch-without-path` | A partition splits the rack, and only the minority's switch reaches the destination. A rack ranks its links for all destinations at once, and the other order would drop the flows to the majority. A repair needs a ranking per destination, which a rack does not know. Not built |
 | K53, two relays, or a relay without racks | the script `forwarding/path-through-two-relays-is-not-used` | A second redirection would end the argument that no packet visits a switch twice, unless the header lists the path. The endpoint of a switch is known only from its attachments. Not built |

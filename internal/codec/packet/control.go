@@ -1,7 +1,9 @@
 package packet
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 
 	"bilvane.example/evpn/api/fabric"
 )
@@ -25,6 +27,8 @@ const (
 	revisionFlag               = 0x08
 	// receiptFlag is Ack.IsReceipt.
 	receiptFlag = 0x80
+	// switchCountFlag means that Ack.HeardSwitchCount has the position of the winning sequence.
+	switchCountFlag = 0x40
 	// refusalShift is the position of Ack.Refusal in the flags.
 	refusalShift = 4
 )
@@ -77,6 +81,9 @@ type Ack struct {
 	// IsReceipt decides nothing: a reflector has returned the route of Key, the only other field, and may not have stored it.
 	// A switch sends it only after Packet.AcceptsReceipts.
 	IsReceipt bool
+	// HeardSwitchCount replaces WinningSequence in the acceptance of an unmanaged VM. It counts the sender, and each other
+	// switch that has a working link to the rack and that the sender's reflectors hear.
+	HeardSwitchCount uint8
 }
 
 // NewDeferral returns the ack that the switch holds back the claims for key, because that is a duplicate address.
@@ -143,8 +150,8 @@ func decodeAnnouncements(body []byte, packet *Packet) error {
 func appendAcks(buffer []byte, acks []Ack) []byte {
 	for _, entry := range acks {
 		buffer = appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsAccepted)
-		buffer = binary.BigEndian.AppendUint64(buffer, uint64(entry.WinningSequence))
-		buffer[len(buffer)-ackSize] |= byte(entry.Refusal)<<refusalShift | selectFlag(entry.IsReceipt, receiptFlag) |
+		buffer = binary.BigEndian.AppendUint64(buffer, cmp.Or(uint64(entry.HeardSwitchCount), uint64(entry.WinningSequence)))
+		buffer[len(buffer)-ackSize] |= byte(entry.Refusal)<<refusalShift | selectFlag(entry.IsReceipt, receiptFlag) | selectFlag(entry.HeardSwitchCount != 0, switchCountFlag) |
 			selectFlag(entry.IsDeleted, deletedFlag) | selectFlag(entry.IsElsewhere, elsewhereFlag) | selectFlag(entry.Revision != 0, revisionFlag)
 		if entry.Revision != 0 {
 			buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(entry.Revision)), uint64(entry.WinningRevision))
@@ -164,7 +171,7 @@ func decodeAcks(body []byte, packet *Packet) error {
 			return ErrLength
 		}
 		entry := Ack{
-			WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:])), Refusal: Refusal(body[0] &^ receiptFlag >> refusalShift),
+			WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:])), Refusal: Refusal(body[0] &^ (receiptFlag | switchCountFlag) >> refusalShift),
 			IsDeleted: body[0]&deletedFlag != 0, IsElsewhere: body[0]&elsewhereFlag != 0, IsReceipt: body[0]&receiptFlag != 0,
 		}
 		if entry.Key, entry.Sequence, entry.IsAccepted = decodeEntryPrefix(body); hasRevision {
@@ -173,6 +180,12 @@ func decodeAcks(body []byte, packet *Packet) error {
 		if !IsValidKey(entry.Key) || max(entry.Sequence, entry.WinningSequence) > fabric.MaxSequence || entry.Refusal > RefusedAddressLimit ||
 			hasRevision && (entry.Revision <= 0 || entry.WinningRevision < 0) {
 			return ErrValue
+		}
+		if body[0]&switchCountFlag != 0 {
+			if entry.WinningSequence == 0 || entry.WinningSequence > math.MaxUint8 {
+				return ErrValue
+			}
+			entry.HeardSwitchCount, entry.WinningSequence = uint8(entry.WinningSequence), 0
 		}
 		packet.Acks, body = append(packet.Acks, entry), body[size:]
 	}

@@ -92,3 +92,13 @@ func (s *Selector) ListSiblings(id fabric.RackID) iter.Seq[*Remote] {
 		}
 	}
 }
+
+// CountHeardSiblings returns the number of those switches that have a working link, and that some reflector hears.
+func (s *Selector) CountHeardSiblings(id fabric.RackID) (count uint8) {
+	for _, m := range s.topology.racks.Get(id).members {
+		if m.remote != s.topology.self && m.state != fabric.LinkDown && m.remote.IsReachable() {
+			count++
+		}
+	}
+	return count
+}
