@@ -60,8 +60,8 @@ func (s *Set) setLinkState(now fabric.Instant, l *Link, state fabric.LinkState) 
 
 // renewAttachment gives the record of l a new version, and queues it for the reflectors.
 func (s *Set) renewAttachment(now fabric.Instant, l *Link) {
-	l.isUnsent, l.isAnnounced = true, true
-	if l.attachment.Sequence++; s.Clock.IsEstablished() {
+	l.isUnsent, l.isAnnounced, l.isDated = true, true, s.Clock.IsEstablished()
+	if l.attachment.Sequence++; l.isDated {
 		l.attachment.Sequence = max(l.attachment.Sequence, fabric.Sequence(s.Clock.Read(now)))
 	}
 	s.topology.ApplyAttachment(now, &l.attachment)
