@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/codec/packet"
 	"bilvane.example/evpn/internal/codec/wire"
 	"bilvane.example/evpn/internal/core/node"
+	"bilvane.example/evpn/internal/core/tuning"
 	"bilvane.example/evpn/internal/link/peering/peeringtest"
 )
 
@@ -93,6 +94,19 @@ func TestFrameWaitsForTheJoin(t *testing.T) {
 	f.send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{destination}}, &wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: destination.VNI}}})
 	if status := f.edge.GetStatus(f.Now); status.HeldCount != 0 || status.Counters.Tunneled != 1 {
 		t.Errorf("after the join %d frames are held and %d were tunneled, expected 0 and 1", status.HeldCount, status.Counters.Tunneled)
+	}
+}
+
+func TestFrameWaitsForTheJoinOnlyShortlyAfterTheLossOfTheReflectors(t *testing.T) {
+	for outage, expectedCount := range map[time.Duration]int{settleTime: 1, 2 * tuning.PathHoldDown: 0} {
+		f := newConvergedFixture(t)
+		f.Disconnect(f.reflector)
+		f.RunFor(outage)
+		frame := packet.Packet{Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI + 1, Frame: newFrame(localMAC, remoteMAC)}
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &frame))
+		if count := f.edge.GetStatus(f.Now).HeldCount; count != expectedCount || f.edge.device.IsOnline {
+			t.Errorf("after %v, HeldCount is %d and IsOnline %t, expected %d and false", outage, count, f.edge.device.IsOnline, expectedCount)
+		}
 	}
 }
 

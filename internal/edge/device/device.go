@@ -79,6 +79,11 @@ type Service struct {
 	DefaultRoundTrip time.Duration
 }
 
+// MayGetRecords reports whether a frame should wait for a join or a lookup. The detection of an isolation can be false, so that ends only after tuning.PathHoldDown.
+func (s *Service) MayGetRecords(now fabric.Instant) bool {
+	return s.IsOnline || !s.IsLearning || now.Sub(s.ExchangedAt) < tuning.PathHoldDown
+}
+
 // IsMeshComplete reports whether the switch exchanges changes with every reflector of the fabric.
 func (s *Service) IsMeshComplete() bool { return s.IsOnline && s.FollowsCompleteMesh }
 

@@ -76,7 +76,7 @@ func (holder *holdQueue) holdBroadcast(now fabric.Instant, p *packet.Packet, rac
 // holdForJoin queues a copy of p while the table of tenant, or the answer to a lookup, is on its way, and reports whether it did. A VM that
 // has just arrived sends before that.
 func (holder *holdQueue) holdForJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
-	return !holder.lookUpDestination(now, tenant, p) && (holder.forwarder.IsOnline || !holder.forwarder.IsLearning) && holder.enqueueHeld(now, p, fabric.NoRack, arrivedAt)
+	return !holder.lookUpDestination(now, tenant, p) && holder.forwarder.MayGetRecords(now) && holder.enqueueHeld(now, p, fabric.NoRack, arrivedAt)
 }
 
 // holdFromThirdParty queues a copy of p while the type 3 route of its sender vtep may be on its way, and reports whether it did.
