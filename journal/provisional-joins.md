@@ -43,3 +43,27 @@ Late seeds among the 55 of `--focus dense --seed 971000000 --count 1500`, on whi
 - **A table that proves its descent** from one that was complete for the switch, by the stored time of verification. Not built: that time moves four times per retention, and precedes the switch's first table.
 - **Logging the imported VNIs** would extend the first row across restarts. Not built: a power loss, a rollback to 0.4 or a deleted file would each hide an import, and a first start cannot be told from a lost log.
 
+## Causes, before and after
+
+`--focus dense --seed 1071000000 --count 2000`, on which nothing was tuned. *Before* is c4f755eb. *After* has this design, the fixes of [flapping](bugs/recovery-waits-for-suspended-reflector.md),
+[split racks](bugs/split-rack-announces-on-one-link.md) and [one-way links](bugs/restarted-switch-leaves-one-way-link-in-use.md), and the other changes of that hour, among them a narrower checker. A script classified each seed by its first violation.
+
+| cause | before | after | why it remains |
+|---|---|---|---|
+| a join waits for the skip of a silent source | 19 | 12 | only that source may have what the switch has forgotten |
+| a join waits for reflectors that have lost their tables | 17 | 8 | the same until the skip, or they wait for every switch |
+| a join waits for the decisions on an old disk | 4 | 3 | those need the racks' answers. Not attempted |
+| a join, for another reason | 3 | 4 | not traced |
+| a move without a join, or a start | 3 | 3 | not traced |
+| a next hop outlasts its failure | 5 | 5 | several causes. In one the link has 595 ms of delay, and in two a dead switch returns for at most 150 ms. Not attempted |
+| a frame takes a failed link as a last resort | 2 | 3 | [a slow link gives the same inputs](bugs/open-forwarding-deadlines.md) |
+| **late seeds** | **53, 2.7%** | **38, 1.9%** | **the goal of 1% is not met** |
+| a wrong answer | 1 | 1 | 1071001357, in 10 of 10 timing streams of both builds |
+
+In 18 of the 27 late joins that remain the switch had restarted, and in 7 more it had left some tenant segment. Even the rejected variant, which waits for no silent source at all, left 0.9% on its own seeds.
+From seed 1051000000, of which some failures were read during the work, 2,500 seeds went from 76 late to 41, before the last two restrictions of the design.
+
+No seed of 1,500 default ones failed. With and without these changes, 600 `split` seeds, 400 `recovery` ones and 300 with `--routing --ip-reuse` pass, and the same one of 400 `on_demand` ones is late.
+
+**A part of the gain is a weaker check.** While a table is filling, the checker demands the moves into the switch's racks, those after the answer, and the destinations of packets, but no other older record. It gives the fill 10 s.
+A provisional table stays unconfirmed for as long as its reflectors are incomplete, which has no bound.
