@@ -43,7 +43,9 @@ type lookup struct {
 	record                fabric.Address
 	contributors, holders feedMask
 	// answered has the feeds whose answer counts for the coverage, and asked those that need no further request.
-	asked, answered      feedMask
+	asked, answered feedMask
+	// discarded has the feeds whose record a restart of the lookup has dropped. Their next LookupComplete may end that very answer.
+	discarded            feedMask
 	isQueued, isResolved bool
 }
 
@@ -219,6 +221,8 @@ func (lookups *feedLookups) completeLookups(keys *wire.Keys) {
 		switch {
 		case l == nil:
 			return
+		case l.discarded&^l.contributors&f.bit != 0:
+			l.discarded, l.asked = l.discarded&^f.bit, l.asked&^f.bit
 		case lookups.isAnswerCounted():
 			l.answered |= f.bit
 		case f.watermark < c.watermark:
@@ -241,7 +245,7 @@ func (c *Client) repeatLookups(mask feedMask, discardsRecords bool) {
 		for _, l := range imported.partial.pending {
 			l.asked, l.answered = l.asked&^mask, l.answered&^mask
 			if discardsRecords && l.contributors&mask != 0 {
-				*l = lookup{imported: imported, key: l.key, isQueued: l.isQueued}
+				*l = lookup{imported: imported, key: l.key, discarded: l.discarded | l.contributors, isQueued: l.isQueued}
 			}
 		}
 	}

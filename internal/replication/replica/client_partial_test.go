@@ -76,3 +76,23 @@ func TestOneAdvanceHandlesABoundedNumberOfLookups(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedLookupIgnoresTheEndOfItsDiscardedAnswer(t *testing.T) {
+	imported := &Import{isComplete: true}
+	imported.Segment = table.NewSegment(testVNI)
+	client := &Client{config: ClientConfig{Partial: passivePartialHost{}, Policy: wire.LookupPolicy{IsOnDemand: true}}, host: singleImportHost{imported: imported}}
+	feed := client.AddFeed(testStart, 1)
+	feed.isIntroduced, feed.readiness.IsComplete = true, true
+	client.makePartial(testStart, imported)
+	record := newAddress(1, oldClaim)
+	pending := client.startLookup(imported, lookupKey{mac: record.MAC})
+	pending.record, pending.contributors = record, feed.bit
+	client.repeatLookups(feed.bit, true)
+	feed.lookups.queueLookup(pending)
+	for _, expected := range []feedMask{0, feed.bit} {
+		if feed.lookups.completeLookups(&wire.Keys{VNI: testVNI, MACs: []fabric.MAC{record.MAC}}); pending.answered != expected || pending.asked != expected {
+			t.Fatalf("answered is %b and asked %b, expected %b", pending.answered, pending.asked, expected)
+		}
+		feed.lookups.queueLookup(pending)
+	}
+}
