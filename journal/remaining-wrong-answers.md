@@ -54,3 +54,12 @@ The same fresh seeds from 1051000000. The second build also has other work on mi
 | default | 3,000 | 0, 0 | 0, 0 |
 
 Of the three, 1051002229 is fixed, and 1051002152 passes by timing: it is a join after old disks. 1051000460 remains: a reflector skips the far side of a partition that begins 0.34 s after its start, behind 50% loss.
+
+Further seeds from 1052000000, with every fix: the 3,000 default ones have no violation. Of 2,500 `dense` ones, 87 are late, and 1052000264 has a wrong answer.
+By its timeline, a deleted address returns while both switches of its rack are down. It is not traced further.
+
+## Failing walks of the explorer
+
+`-run Walks -walks 5000 -walk-seed 1` fails in five of its configurations, at the same walks before and after these fixes: `collection` 75, `scoped-chain` 98, `revisions` 105, `restore` 147 and `one-switch` 2545.
+In each, a reflector serves an address that was deleted. Only 147 was read: an old disk's record lies in a gap, and the rack's switch has restarted, after which the model's rack gives no answer.
+That is the deleted address without a witness, although the real rack would deny it. The other four are not traced.
