@@ -7,7 +7,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| [A retired switch floods to the next tenant](bugs/retired-reflector-reconnects-retired-rack.md) | | shown by a variant of that script |
 | A rack revives a removed subnet after the loss of every disk | | [no node can tell](switch-record-log.md#what-remains) |
 | A frame outlives its tenant within the error of its date | | [a design limit](dated-unicasts.md#what-remains) |
 

@@ -86,6 +86,17 @@ func TestEveryKindFromUnknownSourceIsDropped(t *testing.T) {
 	}
 }
 
+func TestFrameOfRetiredSwitchIsDropped(t *testing.T) {
+	f, attachment := newConvergedFixture(t), remoteAttachment
+	for _, isRemoved := range []bool{true, false} {
+		attachment.Sequence, attachment.State, attachment.IsRemoved = attachment.Sequence+1, fabric.LinkDown, isRemoved
+		f.send(&wire.Attachments{Records: []fabric.Attachment{attachment}})
+		if destinations := f.injectDatagram(node.DataChannel, remoteSwitch.Address, encodeBroadcast(remoteRack, localRack)); (len(destinations) == 0) != isRemoved {
+			t.Errorf("sent to %v, with IsRemoved %t for the sender's only link", destinations, isRemoved)
+		}
+	}
+}
+
 func TestBroadcastEntersOnlyANamedRackThatIsNotItsSource(t *testing.T) {
 	for _, test := range []struct {
 		sourceRack, namedRack fabric.RackID

@@ -165,7 +165,8 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	if sender == nil && s.paths.RelayGatewayRequest(from, p) {
 		return
 	}
-	if sender == nil || sender.Endpoint != from || from.IsThirdParty() {
+	// A retired switch that starts with old files may forward for the former tenant of a VNI.
+	if sender == nil || sender.Endpoint != from || from.IsThirdParty() || len(p.Frame) > 0 && !sender.HasLinks() {
 		s.device.Drops[node.DropUnknownSource]++
 		return
 	}

@@ -79,6 +79,9 @@ type Remote struct {
 	tunnel    tunnel
 }
 
+// HasLinks is false once each attachment of r has been removed.
+func (r *Remote) HasLinks() bool { return len(r.racks) > 0 }
+
 // reachability is what the reflectors have said about a switch.
 type reachability uint8
 

@@ -21,6 +21,9 @@ def check_product(fabric, is_control):
     fabric.start_fabric()
     former_guest = Guest(1).attach_device(fabric, 3, "racks-1")
     require_condition(lambda: fabric.get_rack(former_guest.mac) == 3, "the guest is in rack 3")
+    # With this VM on its disk, rr-2 lets leaf-1 flood to rack 2.
+    fabric.attach_vm(2, 50)
+    time.sleep(1.5)
     fabric.stop_nodes("leaf-1", "racks-1", "rr-2")
     time.sleep(2)
     for names in "rr-2 --rack 3", "rr-2 leaf-1 racks-1":
@@ -34,7 +37,8 @@ def check_product(fabric, is_control):
     require_condition(lambda: all(fabric.get_rack(guest.mac) == 2 for guest in next_guests), "the next tenant is in rack 2")
     fabric.start_nodes("leaf-1", "racks-1", *([] if is_control else ["rr-2"]))
     started_at = time.monotonic()
-    has_leak = wait_until(lambda: any(guest.can_reach(former_guest) or former_guest.can_reach(guest) for guest in next_guests), 48)
+    has_leak = wait_until(lambda: former_guest.can_reach(next_guests[0], is_broadcast=True)
+                          or any(guest.can_reach(former_guest) or former_guest.can_reach(guest) for guest in next_guests), 48)
     fabric.check_true("no datagram passes between the tenants", not has_leak, f"after {time.monotonic() - started_at:.0f} s")
 
 
