@@ -66,7 +66,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A network without a port in a running rack is lost with every disk and switch | | [no node has it](lost-networks.md). The simulator restores it, as an operator would |
-| [A restart on a full disk stops the record log](bugs/restart-on-full-disk-stops-record-log.md) | `storage/restart_on_full_disk_stops_record_log` | |
+| A removal is lost while no switch can write its log | | a design limit: nothing waits for the log |
 
 ## Third-party switches
 

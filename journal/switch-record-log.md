@@ -81,11 +81,11 @@ The first version broke several of [those](disk-rules.md), and two scripts showe
 | a file is not known by its name or size | the size, before a synced entry | the inode and the size, also every 10 s once the log has entries, and at the exit. Appends leave no hole, so a truncation cannot restore the size |
 | a suspect store is rewritten from memory | from the damaged file | removals and marks are in memory, 48 bytes each. Addresses come from the open descriptor, which outlasts a deletion, and from a file that has taken its name, as after a late mount |
 | the only good copy is not overwritten | any read error blocked the rewrite for good | only if the start could not read the file either |
-| read is not synced | | a file with removals or marks is rewritten at the first verification |
+| read is not synced | | a file with removals or marks is synced at the first verification. After a failed sync it has the mark of damage, and is rewritten |
 | damage is no shorter history | entries beyond 4 MiB of backlog were dropped, so a tombstone could outlast its successor | the next write also drops every tombstone |
 | the same | a damaged entry, or a write to a full disk, could hide the successor of a tombstone. A tester (a model) saw that by reading | a tombstone before any damage is dropped. A failed write extends the file by one byte, which needs no block, and reads as damage. A stalled or read-only disk takes no such mark |
 
-The first draft rewrote at the start. The watermark is unknown then, so a switch that restarts often never dropped an address; an existing test showed that.
+The first draft rewrote at the start. The watermark is unknown then, so a switch that restarts often never dropped an address; an existing test showed that. The second rewrote at the first verification, and so [stopped the log on a full disk](bugs/restart-on-full-disk-stops-record-log.md).
 Writes through `io_uring` or AIO would need no process, but the kernel awaits those at an exit too.
 
 ## What remains

@@ -7,6 +7,6 @@ c4f755eb passes, but only for the up to 85 entries of that block.
 
 **Cause:** with `isUnsynced`, the first synced entry or verification after a start rewrites the file, which needs a free block. No append follows a failed rewrite.
 
-**Fix:** none yet. After `ENOSPC` in that rewrite, the log could append to the intact file.
+**Fix:** that verification only syncs the file. A removal that needs a new block on a full disk is still only in memory, with a warning, until there is room.
 
 **Test:** `storage/restart_on_full_disk_stops_record_log`.

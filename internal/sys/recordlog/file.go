@@ -160,7 +160,7 @@ func (f *logFile) appendEntries(request *operation) (err error) {
 		return errRewriteDue
 	}
 	if request.VerifiesFile || f.file == nil {
-		if err := f.verifyFile(request.Path); err != nil || len(request.Entries) == 0 {
+		if err := f.verifyFile(request.Path); err != nil || len(request.Entries) == 0 && !request.NeedsSync {
 			return err
 		}
 	}
@@ -182,9 +182,9 @@ func (f *logFile) openFile(path string) (err error) {
 }
 
 // writeData bypasses the scheduler if the write cannot block. Otherwise each one wakes the runtime's monitor thread, which costs
-// more than the write (journal/switch-record-log.md). data is not empty.
+// more than the write (journal/switch-record-log.md).
 func (f *logFile) writeData(data []byte) error {
-	if f.isInMemory {
+	if f.isInMemory && len(data) > 0 {
 		if count, _, errno := unix.RawSyscall(unix.SYS_WRITE, f.file.Fd(), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data))); errno == 0 {
 			data = data[count:]
 		}

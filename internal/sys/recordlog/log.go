@@ -56,7 +56,7 @@ type Log struct {
 	// syncedEntries holds the removals and expiry marks that were read or written. isComplete means that no file had others.
 	syncedEntries []byte
 	isComplete    bool
-	// isUnsynced means that syncedEntries was only read, perhaps from the page cache. The next verification is then a rewrite.
+	// isUnsynced means that syncedEntries was only read, perhaps from the page cache. The next verification also syncs the file.
 	isUnsynced bool
 	// hasFailed makes the next write a rewrite, and postpones that to the next check.
 	hasFailed  bool
@@ -221,8 +221,8 @@ func (log *Log) writePending(verifiesFile bool) bool {
 	}
 	log.hasEntries, verifiesFile = true, verifiesFile || needsSync
 	err := errRewriteDue
-	if !log.hasFailed && !hasDroppedAddress && (!log.isUnsynced || !verifiesFile) {
-		err = log.appendEntries(batch, needsSync, verifiesFile)
+	if !log.hasFailed && !hasDroppedAddress {
+		err = log.appendEntries(batch, needsSync || log.isUnsynced && verifiesFile, verifiesFile)
 	}
 	if errors.Is(err, errChanged) {
 		log.logger.Warn("rewriting the record log", "path", log.path, "cause", err)
@@ -248,6 +248,7 @@ func (log *Log) writePending(verifiesFile bool) bool {
 func (log *Log) appendEntries(batch []byte, needsSync, verifiesFile bool) error {
 	_, err := log.runOperation(operation{Kind: appendOperation, Entries: batch, NeedsSync: needsSync, VerifiesFile: verifiesFile})
 	if err == nil && needsSync {
+		log.isUnsynced = false
 		for entry := range slices.Chunk(batch, entrySize) {
 			if entry[0] != kindAddress {
 				log.syncedEntries = append(log.syncedEntries, entry...)
