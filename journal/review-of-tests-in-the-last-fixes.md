@@ -10,6 +10,8 @@ A model that wrote none of these changes read their diffs. It did not run the fo
 | `networks/resolved_overlap_stays_unrouted` and `deleted_network_hides_later_subnet` make their conflict by a restore | the same final checks, after a trigger that an operator can cause. By their author, both fail in 0.4 |
 | `clients/cni_chain_fails_with_egress_bandwidth` also measures the limit | stricter. It takes under 90% of the datagrams for a limit, which shows that one applies and not its rate |
 | `TestDuplicateIPsAreLoggedOncePerInterval` ignores the binding of its VM's own IP | as strict: that IP is none of the three disputed ones |
+| two tests of `internal/reflector` apply their records as originated | the same assertions |
+| `delayed-announcement-of-former-owner` was listed as `intermittent<=30` | **bounded nothing, repaired.** It fails all 30 streams, so it is `always`, and the test refuses such a row |
 | the fake device of `agenttest` reports `IsReleased` | as the real one does |
 
 ## The checkers

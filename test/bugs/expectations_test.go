@@ -80,8 +80,8 @@ func readExpectedFailures(t *testing.T) map[string]expectedFailure {
 			t.Fatalf("%s has the frequency %q, expected always or intermittent", path, frequency)
 		}
 		failure := expectedFailure{isIntermittent: frequency == "intermittent", maxFailedStreams: maxFailedStreams}
-		if failure.isIntermittent && filepath.Dir(path) == openDirectory && maxFailedStreams == math.MaxInt {
-			t.Fatalf("%s has the frequency %q, expected intermittent<=STREAM_COUNT", path, row[1])
+		if failure.isIntermittent && filepath.Dir(path) == openDirectory && maxFailedStreams >= int(openStreamCount) {
+			t.Fatalf("%s has the frequency %q, expected always, or intermittent<=STREAM_COUNT with fewer than %d", path, row[1], openStreamCount)
 		}
 		if strings.HasPrefix(path, scriptDirectory) {
 			failure.knownChecks = parseKnownChecks(t, path, permitted, failure.isIntermittent)
