@@ -12,6 +12,11 @@ A model that wrote none of these changes read their diffs. It did not run the fo
 | `TestDuplicateIPsAreLoggedOncePerInterval` ignores the binding of its VM's own IP | as strict: that IP is none of the three disputed ones |
 | two tests of `internal/reflector` apply their records as originated | the same assertions |
 | `delayed-announcement-of-former-owner` was listed as `intermittent<=30` | **bounded nothing, repaired.** It fails all 30 streams, so it is `always`, and the test refuses such a row |
+| `storage/retired_reflector_reconnects_retired_rack` accepts a refusal, and also sends broadcasts | stricter in its check. As above, it does not pin the refusal |
+| `clients/upgrade_interrupts_frr_border_router` takes the order of halves that step 1 accepts, and covers steps 4 and 5 | as strict: one order must be accepted, and that must keep the traffic. The former cases of `check-halves` keep their results |
+| `FuzzDecodeEntries` expects no tombstone from before a damaged entry | one expectation is changed, as its fix requires. A loss of any other entry still fails |
+| the switch's fixture sends the highest VNI | it keeps the joins of the existing tests from being provisional |
+| [a provisional join](provisional-joins.md) is logged as a fill | **a weaker check, without a change of the checker.** An empty provisional table would meet the deadline of a join unless a packet used it |
 | the fake device of `agenttest` reports `IsReleased` | as the real one does |
 
 ## The checkers
@@ -23,7 +28,8 @@ Another model that wrote none of them read the [changes of both checkers](narrow
 Equal functions and runs of statements moved from 45 scripts to `test/bugs/harness`, nearly all by a program that compares syntax trees. That removes about 670 lines, and pairs of six or more similar lines fell from 250 to 193.
 The longest that remain differ in a constant or in one step, or are a few lines of setup.
 
-## One limit is raised
+## One row is looser
 
 `one-way-link-behind-long-outbound-delay` may have 250 `isolated_drops` instead of 241. This is looser, and was approved by a model that wrote neither the row nor the change that met it.
 Its counts come in steps of about 80 per affected flow. At c4f755eb, streams 0 to 119 reach 237 and 241, and a change of unrelated timing gave 245 in stream 28, with 7 of 30 streams failing instead of 6. Those are the same three flows, and a fourth still fails.
+Its limit of failing streams also [rose from 9 to 12](bugs/split-rack-announces-on-one-link.md).
