@@ -20,6 +20,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | The former rack denies a VM that has moved | `reflector-serves-without-copy-of-restarted-peer` | |
 | A restarted switch withdraws a VM whose next attach it has missed | | [found by reading](bugs/record-log-withdraws-reattached-vm.md): it cannot tell that from a deletion |
 | A restarted switch takes an older location | | [a power loss, or the loss of every other copy](switch-record-log.md#what-remains); the checker counts the latter as an exemption |
+| [A late denial counts as none](remaining-wrong-answers.md#failing-walks-of-the-explorer) | | only the explorer shows it: `-run Walks/one-switch -walks 1 -walk-seed 2545` |
 | Old disks bring back deleted addresses | `recovery/old_disks_serve_deleted_address` | |
 | [A watch keeps an address that a restore has lost](bugs/watch-keeps-address-after-restore.md) | `core/watch_keeps_address_after_restore` | |
 | A rack that has returned shows as expired | | [found by reading](switch-record-log.md#what-remains) |

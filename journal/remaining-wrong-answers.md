@@ -61,5 +61,8 @@ By its timeline, a deleted address returns while both switches of its rack are d
 ## Failing walks of the explorer
 
 `-run Walks -walks 5000 -walk-seed 1` fails in five of its configurations, at the same walks before and after these fixes: `collection` 75, `scoped-chain` 98, `revisions` 105, `restore` 147 and `one-switch` 2545.
-In each, a reflector serves an address that was deleted. Only 147 was read: an old disk's record lies in a gap, and the rack's switch has restarted, after which the model's rack gives no answer.
-That is the deleted address without a witness, although the real rack would deny it. The other four are not traced.
+In each, a reflector serves an address that was deleted, from an old record that lies in a gap.
+
+- In the first four the rack's switch has restarted, after which the model's rack gives no answer. That is the deleted address without a witness, although a real rack with a link would deny it.
+- **2545 is a bug, and has had no attempt.** A running switch of the rack could deny the record, but the 500 ms for the answers end before the inquiry is delivered. So a late answer counts as an absence.
+  The decision should follow a marker behind the inquiry, and not a time. No simulated or real run is known to show it.
