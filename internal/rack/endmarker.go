@@ -21,7 +21,7 @@ type endQuery struct {
 // answerPathRequest returns the query in request for as long as the rack is announcing. A reply without it is the end marker.
 func (host *Host) answerPathRequest(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
 	source.token.update(now, request)
-	reply := packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: request.RequestedAt, AcceptsReceipts: true}
+	reply := packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: request.RequestedAt, AcceptsReceipts: true, AcceptsSwitchCounts: true}
 	if id := request.RelayedAt; id != 0 {
 		if id != source.endQuery.id {
 			source.endQuery = endQuery{id, rack.vms.arrivalCount}

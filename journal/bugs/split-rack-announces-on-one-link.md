@@ -8,6 +8,9 @@ Found by random simulation (`split` seed 12103011, and 16121223 and 16016846). P
 - **Cost:** none while all of a rack's switches are heard. The ack has a new flag.
 - **Tests:** `TestAcceptedVMIsAnnouncedOnEveryLinkOnlyInASplitRack`, and `split-rack-announces-on-one-link`, `siblings-restart-in-control-partition` and `rack-prefers-slow-switch-without-path` in `journal/open`.
 
+**A bug of this fix:** every ack of an unmanaged VM had the new flag, for which a rack process of 0.4 discards the whole datagram. During an upgrade no such VM became durable.
+`TestUpgradeFromPreviousRelease` and a tester (a model) found it. A switch now sends the count only to a rack whose path reply accepts it (`TestSwitchCountGoesOnlyToARackThatDecodesIt`).
+
 | attempt | result |
 |---|---|
 | Always send the rounds at 450 and 800 ms on every link | `siblings-restart-in-control-partition` still failed: after a restart every VM is announced again, with one round. Doing it for those too would multiply the routes of a cold start by the number of links |

@@ -82,7 +82,7 @@ type Ack struct {
 	// A switch sends it only after Packet.AcceptsReceipts.
 	IsReceipt bool
 	// HeardSwitchCount replaces WinningSequence in the acceptance of an unmanaged VM. It counts the sender, and each other
-	// switch that has a working link to the rack and that the sender's reflectors hear.
+	// switch that has a working link to the rack and that the sender's reflectors hear. It is sent only after Packet.AcceptsSwitchCounts.
 	HeardSwitchCount uint8
 }
 

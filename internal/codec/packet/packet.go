@@ -71,7 +71,7 @@ const (
 	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has HasRevisions, and LastSeen.Epoch
 	// instead of Sender and Ingress.
 	KindPathRequest
-	// KindPathReply returns the fields of a request, Quality and IsLossy, or on a link AcceptsReceipts. With a RequestedAt of zero it
+	// KindPathReply returns the fields of a request, Quality and IsLossy, or on a link AcceptsReceipts and AcceptsSwitchCounts. With a RequestedAt of zero it
 	// answers a tunneled frame for a link that is not good, or lossy.
 	KindPathReply
 	// KindRouteRelay passes the confirmed routes of unmanaged VMs to a sibling: Sender, Rack, Announcements.
@@ -153,6 +153,7 @@ const (
 	flagAwaitsReturn     = flagRedirected
 	flagLossy            = flagAlert
 	flagReceipts         = flagSuperseded
+	flagSwitchCounts     = flagForced
 	flagNewLocationEpoch = flagAlert
 	flagRevisions        = flagManaged
 
@@ -239,6 +240,8 @@ type Packet struct {
 	IsLossy bool
 	// AcceptsReceipts marks the path reply of a rack that decodes Ack.IsReceipt.
 	AcceptsReceipts bool
+	// AcceptsSwitchCounts does the same for Ack.HeardSwitchCount. A rack process of 0.4 discards a datagram that has one.
+	AcceptsSwitchCounts bool
 	// HasRevisions marks a path request on a link. Without it, a rack process of 0.3 sends no Announcement.Revision.
 	HasRevisions bool
 	Quality      LinkQuality
@@ -381,6 +384,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		flags = flags&^flagRevisions | selectFlag(packet.HasRevisions, flagRevisions)
 	case KindPathReply:
 		flags = flags&^(flagLossy|flagReceipts) | selectFlag(packet.IsLossy, flagLossy) | selectFlag(packet.AcceptsReceipts, flagReceipts)
+		flags = flags&^flagSwitchCounts | selectFlag(packet.AcceptsSwitchCounts, flagSwitchCounts)
 	default:
 	}
 	option |= uint64(flags&getFlagMask(packet.Kind)) << 16
@@ -397,7 +401,7 @@ var flagMasks = [len(headerSizes)]byte{
 	KindLinkFrame:  flagManaged | flagRepeat | flagSuperseded | flagFromPort | flagNewLocationEpoch | flagDated | flagDeclared | flagAwaitsReturn,
 	KindProbeRelay: flagManaged | flagRepeat | flagOptional | flagNewLocationEpoch | flagDeclared,
 	KindUnicast:    flagRedirected, KindBroadcast: flagRedirected | flagForced,
-	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed | flagRevisions, KindPathReply: flagRelayed | flagLossy | flagReceipts,
+	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed | flagRevisions, KindPathReply: flagRelayed | flagLossy | flagReceipts | flagSwitchCounts,
 }
 
 func getFlagMask(kind Kind) byte { return flagMasks[kind] }
@@ -565,7 +569,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsNewLocationEpoch = (kind == KindLinkFrame || kind == KindProbeRelay) && flags&flagNewLocationEpoch != 0
 	packet.HasRevisions = kind == KindPathRequest && flags&flagRevisions != 0
 	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, kind == KindProbeRelay && flags&flagOptional != 0, kind == KindLinkFrame && flags&flagSuperseded != 0
-	packet.AcceptsReceipts = kind == KindPathReply && flags&flagReceipts != 0
+	packet.AcceptsReceipts, packet.AcceptsSwitchCounts = kind == KindPathReply && flags&flagReceipts != 0, kind == KindPathReply && flags&flagSwitchCounts != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, kind == KindEchoRequest && flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.LastSeen, packet.IdleQuery = 0, 0, 0, nil, LastSeen{}, IdleQuery{}

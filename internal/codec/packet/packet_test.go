@@ -37,6 +37,7 @@ func makeSamples() []Packet {
 		{Kind: KindPathRequest, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true},
 		{Kind: KindPathReply, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true, Quality: LinkGood},
 		{Kind: KindPathReply, Rack: 2, RequestedAt: 4, AcceptsReceipts: true},
+		{Kind: KindPathReply, Rack: 2, RequestedAt: 4, AcceptsSwitchCounts: true},
 		{Kind: KindAcks, Rack: 1, Acks: []Ack{{Key: sampleKey, IsReceipt: true}, {Key: sampleKey, Sequence: 1, IsAccepted: true, HeardSwitchCount: 3}}},
 		{Kind: KindHoldover, Rack: 2, ReceivedAt: 1 << 60},
 		{Kind: KindFloodLease, Rack: 2, RequestedAt: 1 << 60},
