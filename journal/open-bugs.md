@@ -3,6 +3,12 @@
 A model compiled this from `docs/known-issues.md`, `test/bugs/EXPECTED_FAILURES.tsv` and a search of `bugs/` for remainders.
 Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script of `test/bugs`, and a bare name is a scenario of `open/` or `internal/lab/sim/testdata/large`.
 
+## Fragments can cross tenants
+
+| known issue | tests | without a test, and why |
+|---|---|---|
+| [A macvlan joins the fragments of two tenants](bugs/reassembly-joins-fragments-of-two-tenants.md) | `isolation/reassembly_joins_fragments_of_two_tenants` | |
+
 ## A reused VNI can join two tenants
 
 | known issue | tests | without a test, and why |
