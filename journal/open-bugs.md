@@ -8,6 +8,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | [A macvlan joins the fragments of two tenants](bugs/reassembly-joins-fragments-of-two-tenants.md) | `isolation/reassembly_joins_fragments_of_two_tenants` | |
+| [A guest's fragments fill the host's reassembly queues](bugs/guest-fragments-block-host-reassembly.md) | `isolation/guest_fragments_block_host_reassembly` | |
 
 ## A reused VNI can join two tenants
 
@@ -102,6 +103,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | [A QEMU guest stalls after `vm prepare`](bugs/qemu-guest-panics.md#a-stall-without-a-panic) | | `TestQEMUGuestGetsLeaseAndMigrates` failed once, and 88 repetitions did not |
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |
+| [Reassembled multicast is split above the MTU of its receiver](bugs/split-multicast-exceeds-mtu-of-receiver.md) | `forwarding/split_multicast_exceeds_mtu_of_receiver` | |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 | [`evpn restart` of a rack process loses third-party broadcasts](bugs/rack-restart-loses-third-party-broadcasts.md) | `gateway/rack_restart_loses_third_party_broadcasts` | |
 

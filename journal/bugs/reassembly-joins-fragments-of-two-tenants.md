@@ -6,6 +6,4 @@
 - **Cause:** From knowledge of the kernel, not traced: a macvlan reassembles multicast by `ip_check_defrag`, in queues of the host's network namespace whose key has no interface.
 - **Earlier builds:** 0.4 leaks only a result within the MTU, as from a guest with an MTU of 576. Fragments of full size leak since cac8cab8, which forwards a larger result instead of dropping it.
 
-That commit also splits at the interface's MTU, whatever the size of the guest's fragments. So such a datagram is still lost if it has a VLAN tag, or if the receiver's interface has a lower MTU.
-
 Found by a tester (a model). Open. `test/bugs/isolation/reassembly_joins_fragments_of_two_tenants.py` fails in 5 of 5 runs, and its control passes.
