@@ -56,6 +56,6 @@ At 88ae86c8, from seed 920000000. [The manual](../docs/guarantees.md#known-viola
 
 - The checker's `announcement_delayed_by_fault` accepts a fault anywhere, and `TestCachedFlowToDeadRackStartsSearch` allows 1 s.
 - The mutant `store-lacks-changes-of-the-rack` survives `TestLifecycleModel`, and now names a unit test.
-- Three scripts of `recovery` reload a reflector with an empty mesh, to have two sides that decide at once. Those of `networks` use a restore.
+- `recovery/surviving_reflector_lacks_subnet_of_switches` reloads a reflector with an empty mesh, so that one disk acknowledges a call. It makes no conflict. The scripts that make one use a restore.
 
 [A later entry](checks-that-can-fail.md) has the repairs of CI's own checks.

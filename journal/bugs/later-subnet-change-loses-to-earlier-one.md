@@ -8,6 +8,7 @@ Found by an independent tester (a model). `test/bugs/recovery/later_subnet_chang
 - **Cause:** a call that matched its reflector's table wrote no record.
 
 **Fixed.** Each call for a subnet writes a new version or a tombstone.
+The script now brings the earlier calls back by a late restore. It fails if either call writes no record when it matches the table.
 
 Networks keep the old rule. A deletion by a name that the table lacks has no ID to write a tombstone for. A creation that rewrote the record would revive
 a deleted network with all its subnets, whose VNIs may have new tenants.

@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""No packet of one network reaches a subnet of another: at a switch that is cut off, or after conflicting definitions in a partition
-whose sides override the quorum.
+"""No packet of one network reaches a subnet of another: at a switch that is cut off, or after restores have brought conflicting definitions.
 
-leaf-1 has racks 1 and 2, and routes between them by outdated records. --control leaves out the partitions.
+leaf-1 has racks 1 and 2, and routes between them by outdated records. --control leaves out the partitions and the restores.
 """
 from harness.deployment import require_condition, run_scenario
 from harness.guests import receive_all
-from harness.quorum import override_quorum
+from harness.rival_backup import record_isolated_calls, restore_rival_calls
 from harness.routed import add_network, attach_guest, list_subnet_vnis
 from harness.system import run_command
 
@@ -27,10 +26,6 @@ def check_product(fabric, is_control):
     fabric.start_fabric()
     add_network(fabric, "blue", 5001, [101, 102])
     add_network(fabric, "red", 5002, [201])
-    # A reflector that has started without a store would take the other side's definition from rack 2, and then refuse its own.
-    fabric.stop_nodes("rr-1", "rr-2")
-    fabric.start_nodes("rr-1", "rr-2")
-    fabric.wait_until_settled()
     blue, server, red = attach_guest(fabric, 10, 1, 101), attach_guest(fabric, 11, 2, 102), attach_guest(fabric, 12, 3, 201)
     receiver = server.open_udp_socket(PORT)
     if not is_control:
@@ -48,10 +43,14 @@ def check_product(fabric, is_control):
         return
 
     change_network("remove-subnet red --vni 102", "rr-1")
+    for network in ("blue", "red"):
+        with record_isolated_calls(fabric, f"{network}.tar.gz"):
+            change_network(f"add-subnet {network} --vni 102 --gateway 10.0.2.1/24 --force", "rr-1")
     fabric.partition_nodes(["rr-1", "leaf-1"], ["rr-2", "leaf-2"])
-    with override_quorum(fabric, "rr-1", "rr-2"):
-        change_network("add-subnet blue --vni 102 --gateway 10.0.2.1/24 --force", "rr-1")
-        change_network("add-subnet red --vni 102 --gateway 10.0.2.1/24 --force", "rr-2")
+    restore_rival_calls(fabric, "rr-1", "blue.tar.gz")
+    require_condition(lambda: count_delivered(blue) == DATAGRAM_COUNT, "leaf-1 routes by the earlier definition", 40)
+    restore_rival_calls(fabric, "rr-2", "red.tar.gz")
+    require_condition(lambda: 102 in list_subnet_vnis(fabric, "leaf-2")["red"], "leaf-2 has the later definition", 40)
     require_condition(lambda: count_delivered(blue) == 0, "rack 2 takes only the later definition")
     run_command("nft flush ruleset")
     # Rack 2 has shown leaf-1 the later definition, so leaf-1 has revoked the earlier one.
@@ -60,12 +59,12 @@ def check_product(fabric, is_control):
     fabric.wait_until_settled()
 
     change_network("remove-subnet red --vni 102", "rr-1")
-    fabric.partition_nodes(["rr-1", "leaf-1", "leaf-2"], ["rr-2"])
-    with override_quorum(fabric, "rr-1", "rr-2"):
-        # No rack sees the earlier definition before the heal, so none is revoked.
+    with record_isolated_calls(fabric):
+        # No rack sees the earlier definition before its restore, so none is revoked.
         change_network("add-subnet red --vni 102 --gateway 10.0.2.1/24 --force", "rr-2")
-        change_network("add-subnet blue --vni 102 --gateway 10.0.2.1/24 --force", "rr-1")
-    run_command("nft flush ruleset")
+    change_network("add-subnet blue --vni 102 --gateway 10.0.2.1/24 --force", "rr-1")
+    restore_rival_calls(fabric, "rr-2")
+    fabric.wait_until_settled()
     require_condition(lambda: all(fabric.get_status(name)["detail"]["routing"]["conflicts"] == 1 for name in ("leaf-1", "leaf-2")), "both switches have the conflict")
     fabric.check_equal("datagrams from both networks during the conflict", [count_delivered(blue), count_delivered(red)], [0, 0])
     change_network("remove-subnet red --vni 102", "rr-2")
