@@ -21,6 +21,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
+| [A provisional table answers Host Unreachable for a host that exists](bugs/provisional-table-rejects-existing-host.md) | `recovery/provisional_table_rejects_existing_host` | |
 | A restarted node skips the far side of a partition | | [a design limit](bugs/k08-recovery-skips-source-after-brief-heal.md): that side may be dead. Each saved scenario now passes |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `recovery/answer_precedes_rack_without_link` | |
 | A deleted address returns without evidence | `deleted-address-returns-without-evidence` | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |
@@ -46,6 +47,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
+| [A duplicate MAC delays the recovery of empty reflectors](bugs/duplicate-mac-delays-recovery.md) | `recovery/duplicate_mac_delays_recovery` | |
 | Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `empty-import-compared-with-recovering-reflector` | |
 | [A join waits for a reflector that returns during it](bugs/recovery-waits-for-suspended-reflector.md) | `recovery-waits-for-suspended-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
