@@ -14,6 +14,8 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
+| [Two retirements reconnect a retired rack](bugs/separate-retirements-reconnect-retired-rack.md) | | its script shows the leak in only 6 of 9 runs |
+| [A skipped peer of a retired reflector reconnects a retired rack](bugs/skipped-peer-reflector-reconnects-retired-rack.md) | `storage/skipped_peer_reflector_reconnects_retired_rack` | |
 | A rack revives a removed subnet after the loss of every disk | | [no node can tell](switch-record-log.md#what-remains) |
 | A frame outlives its tenant within the error of its date | | [a design limit](dated-unicasts.md#what-remains) |
 
@@ -62,6 +64,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | Absent or slow reflectors | `last-known-path-with-slow-reflectors` | |
 | Long round trips | `reconnection-at-long-round-trip`, `failover-at-long-round-trip` | |
 | A split rack, and relays | `siblings-restart-in-control-partition`, `rack-prefers-slow-switch-without-path`, `forwarding/path-through-two-relays-is-not-used` | a relay without racks: a design limit |
+| [A cut-off switch drops the frames of a switch that has a link again](bugs/cut-off-switch-drops-relinked-switch.md) | `forwarding/cut_off_switch_drops_relinked_switch` | |
 | Delay with loss, and short stays | `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | |
 | Restarts of a distant reflector | `recovery/start-lag-accumulates-and-delays-moves` | |
 | Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `creations-beyond-the-burst-rate`, `burst-on-crowded-host-is-deferred` | |
