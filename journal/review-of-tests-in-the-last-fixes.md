@@ -17,6 +17,9 @@ A model that wrote none of these changes read their diffs. It did not run the fo
 | `FuzzDecodeEntries` expects no tombstone from before a damaged entry | one expectation is changed, as its fix requires. A loss of any other entry still fails |
 | the switch's fixture sends the highest VNI | it keeps the joins of the existing tests from being provisional |
 | [a provisional join](provisional-joins.md) is logged as a fill | **a weaker check, without a change of the checker.** An empty provisional table would meet the deadline of a join unless a packet used it |
+| `recovery/later_subnet_change_loses_to_earlier_one` and `reassigned_subnet_leaks_at_cut_off_switch` make their conflicts by restores | every check is kept, with three more preconditions. By their author, each fails with a mutant of its fix |
+| `harness/delayed_migration.py` removes the source's address before the traffic | the same trigger and the same check, without a command of unbounded duration inside the pause. Nobody has run it against a build with the original bug |
+| `gateway/rack_restart_loses_third_party_broadcasts` went from `always` to `intermittent` | the row no longer requires a failure; only its known check may fail |
 | the fake device of `agenttest` reports `IsReleased` | as the real one does |
 
 ## The checkers
