@@ -96,7 +96,7 @@ With 200,000 VMs in `vms`, a restart takes 7.3 s as before. Its peak memory was 
 ## The models
 
 `TestStoreKeepsWhatItHasConfirmed` runs the VM store, and `TestStoreKeepsWhatItHasReported` the reflector's. Each passes 10,000 fresh seeds, from 5,000,000; an earlier range found [a fault in the order of Pebble's files](bugs/marker-outlasts-its-manifest.md). With the code of 0.4 they fail 99 and 76 of 100.
-The second has no stall, since a stalled commit reports nothing, and Pebble's goroutines make its seeds only mostly reproducible.
+The second checks a stall by the disk that a power loss would leave while one of a commit's first four writes is blocked. Pebble's goroutines make its seeds only mostly reproducible.
 
 ## What remains
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -27,7 +28,7 @@ var (
 
 const modelDirectory = "/data"
 
-// faultModel commits as a reflector does, over a disk that fails, is damaged, loses power, or returns with an earlier state.
+// faultModel commits as a reflector does, over a disk that fails, stalls, is damaged, loses power, or returns with an earlier state.
 type faultModel struct {
 	*model
 	t     *testing.T
@@ -35,12 +36,31 @@ type faultModel struct {
 	store testStore
 	// remainingWrites counts down to the first write that fails.
 	remainingWrites atomic.Int64
+	stall           atomic.Pointer[diskStall]
 	// reportedCount is the number of the last reported batch, and pending the batch after it, which has failed.
 	reportedCount int
 	pending       *node.StoreBatch
 	// earlierDisks has states that the disk has had.
 	earlierDisks []*vfs.MemFS
 	events       []string
+}
+
+// diskStall blocks every write after remainingWrites, until ended is closed.
+type diskStall struct {
+	remainingWrites atomic.Int64
+	started, ended  chan struct{}
+}
+
+func (stall *diskStall) waitBeforeWrite() {
+	if stall == nil {
+		return
+	}
+	if remaining := stall.remainingWrites.Add(-1); remaining < 0 {
+		if remaining == -1 {
+			close(stall.started)
+		}
+		<-stall.ended
+	}
 }
 
 func (m *faultModel) record(words ...any) {
@@ -50,7 +70,10 @@ func (m *faultModel) record(words ...any) {
 func (m *faultModel) startProcess() Contents {
 	var contents Contents
 	m.store, contents = openStore(m.t, modelDirectory, Options{tuning: smallTuning, FS: errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose && m.remainingWrites.Add(-1) < 0 {
+		if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite || operation.Kind == errorfs.OpFileClose {
+			return nil
+		}
+		if m.stall.Load().waitBeforeWrite(); m.remainingWrites.Add(-1) < 0 {
 			return syscall.EIO
 		}
 		return nil
@@ -78,6 +101,31 @@ func (m *faultModel) commitBatch() bool {
 		m.t.Fatalf("the commit fails on a healthy disk: %v", err)
 	}
 	return false
+}
+
+// stallCommit checks what a power loss would leave while a write of the next commit is blocked, and then lets the disk continue.
+func (m *faultModel) stallCommit() {
+	stall, result := &diskStall{started: make(chan struct{}), ended: make(chan struct{})}, make(chan error, 1)
+	stall.remainingWrites.Store(m.random.Int64N(4))
+	m.record("stall after", stall.remainingWrites.Load())
+	m.stall.Store(stall)
+	endStall := sync.OnceFunc(func() { m.stall.Store(nil); close(stall.ended) })
+	defer endStall()
+	batch := m.generateBatch()
+	go func() { result <- m.store.commitAndWait(batch) }()
+	select {
+	case <-stall.started:
+	case err := <-result:
+		result <- err
+	}
+	if len(result) > 0 {
+		m.reportedCount = m.getBatchCount()
+	}
+	m.checkContents(m.t, readContents(m.t, modelDirectory, m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * m.random.IntN(3), RNG: m.random})), m.reportedCount)
+	endStall()
+	requireNoError(m.t, <-result)
+	m.reportedCount = m.getBatchCount()
+	m.checkContents(m.t, readContents(m.t, modelDirectory, m.disk.CrashClone(vfs.CrashCloneCfg{})), m.reportedCount)
 }
 
 // runIdleCheck calls change while no commit runs, and then does what the store's ticker does.
@@ -176,7 +224,7 @@ func (m *faultModel) runSteps() {
 	m.startProcess()
 	defer func() { _ = m.store.Close() }()
 	for range 25 {
-		switch m.earlierDisks = append(m.earlierDisks, m.disk.CrashClone(vfs.CrashCloneCfg{})); m.random.IntN(10) {
+		switch m.earlierDisks = append(m.earlierDisks, m.disk.CrashClone(vfs.CrashCloneCfg{})); m.random.IntN(11) {
 		case 0:
 			m.remainingWrites.Store(m.random.Int64N(40))
 			m.record("fail after", m.remainingWrites.Load())
@@ -193,6 +241,9 @@ func (m *faultModel) runSteps() {
 		case 4:
 			m.runIdleCheck(m.mountEarlierDisk)
 			m.repairDisk()
+		case 5:
+			m.repairDisk()
+			m.stallCommit()
 		default:
 			m.commitBatch()
 		}
