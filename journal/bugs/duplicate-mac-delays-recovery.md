@@ -6,6 +6,6 @@
 
 **Cause,** from reading: the switch answers a marker only once `IsVerifying` is false. That awaits each learning task, also one that waits for the backoff of a duplicate address.
 
-**Fix:** none yet. A task in that backoff need not count, because the table has its address.
+**Fix:** a task in that backoff does not count. It sends no probe meanwhile, and the table has its address.
 
 **Test:** `recovery/duplicate_mac_delays_recovery`.

@@ -100,10 +100,10 @@ func (joins *JoinTasks) VerifyJoinRoutes(now fabric.Instant) {
 }
 
 // IsVerifying reports whether some VM that was being probed at VerifyJoinRoutes still is, on a link that answers.
-// A task without an IP waits for a join, which waits for this.
+// A task without an IP waits for a join, which waits for this. One in the backoff of a duplicate sends no probe, and the table has its address.
 func (joins *JoinTasks) IsVerifying(now fabric.Instant) bool {
 	for index, t := range slices.Backward(joins.verifications) {
-		if joins.learner.isCurrent(t) && !joins.learner.links.IsSilent(now, t.link) && !t.isAwaitingIP {
+		if joins.learner.isCurrent(t) && !joins.learner.links.IsSilent(now, t.link) && !t.isAwaitingIP && (t.round != 0 || now >= joins.learner.getReclaimTime(t)) {
 			return true
 		}
 		joins.verifications = joins.verifications[:index]
