@@ -15,7 +15,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | [Two retirements reconnect a retired rack](bugs/separate-retirements-reconnect-retired-rack.md) | | its script shows the leak in only 6 of 9 runs |
-| [A skipped peer of a retired reflector reconnects a retired rack](bugs/skipped-peer-reflector-reconnects-retired-rack.md) | `storage/skipped_peer_reflector_reconnects_retired_rack` | |
 | A rack revives a removed subnet after the loss of every disk | | [no node can tell](switch-record-log.md#what-remains) |
 | A frame outlives its tenant within the error of its date | | [a design limit](dated-unicasts.md#what-remains) |
 
@@ -49,7 +48,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | known issue | tests | without a test, and why |
 |---|---|---|
 | A join waits for the racks after an old disk | `discarded-disk-serves-before-the-rack-announces` | |
-| [A duplicate MAC delays the recovery of empty reflectors](bugs/duplicate-mac-delays-recovery.md) | `recovery/duplicate_mac_delays_recovery` | |
 | Every reflector has lost its table | `recovery/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `empty-import-compared-with-recovering-reflector` | |
 | [A join waits for a reflector that returns during it](bugs/recovery-waits-for-suspended-reflector.md) | `recovery-waits-for-suspended-reflector` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |

@@ -6,6 +6,6 @@ The VNI goes to a tenant in another rack. The four boot with their old files. Af
 
 **Cause, by reading:** `listOutdatedNodes` names the silent switches of the retired reflector, but not its silent peers. The skipped reflector accepts the retired one, and passes the retired switch's links to its own switches, which then accept its frames again.
 
-**Not fixed.** `listOutdatedNodes` could name every silent reflector.
+**Fix:** the refusal names every silent reflector, and the silent switches of each.
 
 **Test:** `storage/skipped_peer_reflector_reconnects_retired_rack`.

@@ -264,7 +264,7 @@ func (plan *Retirement) requireReachableNodePerLink() error {
 			if reflector == nil || plan.isReachable(reflector) {
 				continue
 			}
-			if names := plan.listOutdatedNodes(reflector, edgeSwitch); len(names) > 0 {
+			if names := plan.listOutdatedNodes(edgeSwitch); len(names) > 0 {
 				return fmt.Errorf("%w: reflector %s, switch %s and the process of rack %d do not answer, and their files would reconnect the rack's VMs; "+
 					"start %[2]s or %[3]s first, or also retire %[5]s", ErrRefused, reflector.Name, edgeSwitch.Name, link.Rack, JoinNames(names))
 			}
@@ -273,9 +273,13 @@ func (plan *Retirement) requireReachableNodePerLink() error {
 	return nil
 }
 
-// listOutdatedNodes returns the unreachable nodes that the plan keeps, among reflector, its switches and the rack processes of edgeSwitch.
-// A retired reflector that starts with its old file still serves those.
-func (plan *Retirement) listOutdatedNodes(reflector, edgeSwitch *Node) (names []string) {
+// listOutdatedNodes returns the unreachable nodes that the plan keeps, among the reflectors, the switches of unreachable reflectors and the
+// rack processes of edgeSwitch. Their old files still accept a retired reflector, or the routes that it passes on.
+func (plan *Retirement) listOutdatedNodes(edgeSwitch *Node) (names []string) {
+	isUnreachableReflector := func(id fabric.RouterID) bool {
+		reflector := plan.nodes.FindRouter(id)
+		return reflector != nil && !plan.isReachable(reflector)
+	}
 	isKeptRack := func(rack fabric.RackID) bool {
 		return slices.Contains(edgeSwitch.Racks, rack) && !slices.Contains(plan.Racks, rack)
 	}
@@ -283,8 +287,8 @@ func (plan *Retirement) listOutdatedNodes(reflector, edgeSwitch *Node) (names []
 		if plan.isReachable(member) || slices.Contains(plan.routers, member) {
 			continue
 		}
-		if member == reflector || member.Role == api.RoleRack && slices.ContainsFunc(member.Racks, isKeptRack) ||
-			slices.Contains(plan.nodes.Inventory.ListSwitchReflectors(member.Name), reflector.RouterID) {
+		if member.Role == api.RoleReflector || member.Role == api.RoleRack && slices.ContainsFunc(member.Racks, isKeptRack) ||
+			slices.ContainsFunc(plan.nodes.Inventory.ListSwitchReflectors(member.Name), isUnreachableReflector) {
 			names = append(names, member.Name)
 		}
 	}
