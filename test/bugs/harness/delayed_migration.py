@@ -62,6 +62,8 @@ def check_early_stop(fabric, is_control, stop_source):
     for number in range(30, 30 + MIGRATION_COUNT):
         source, destination = Guest(fabric, number).attach_and_wait(1, managed=True), Guest(fabric, number)
         fabric.wait_until_durable(1, source.mac)
+        # The source's device sends no further frame. This needs the kernel's RTNL lock, for which a pause of at most 5 s cannot wait.
+        source.run_command("ip address flush dev eth0")
         receivers, sent, is_done = [source.open_packet_socket(), destination.open_packet_socket()], [], threading.Event()
         for receiver in receivers:
             receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 24)
@@ -73,7 +75,6 @@ def check_early_stop(fabric, is_control, stop_source):
                        "--to-admin", fabric.get_path("rack-2.sock"), "--to-netns", f"/proc/{os.getpid()}/fd/{destination.descriptor}").check_returncode()
         time.sleep(0.5 if is_control else 0)
         stop_source(source)
-        source.run_command("ip address flush dev eth0")  # The source's device sends no further frame.
         time.sleep(0.2)
         fabric.call_vm(2, "activate", source.mac)
         time.sleep(0.3)
