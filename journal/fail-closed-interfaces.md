@@ -71,9 +71,8 @@ What is worse than with the chain:
 
 - A filter that is added to a running guest drops its frames for up to 1 s, until the macvlan exists.
 - Without the tc filter, frames other than IP and ARP reach a packet socket that is bound to their EtherType.
-- A macvlan reassembles IPv4 multicast and broadcast (`ip_check_defrag`), and the result exceeds the MTU. Behind an accepting filter 0 of 5 such datagrams arrived, and 5 of 5 fragmented unicast ones.
-  Redirecting those fragments in an earlier filter would let a guest bypass its rate limit. So the rack process fragments such a packet again, at the MTU that the interface had at the attach.
-  The kernel keeps DF only if the largest fragment had it, as with `IP_PMTUDISC_PROBE`, and such a packet is still dropped. The script is `accepting_filter_drops_multicast_fragments`.
+- **Open:** a macvlan reassembles IPv4 multicast and broadcast (`ip_check_defrag`), and the result exceeds the MTU. Behind an accepting filter 0 of 5 such datagrams arrive, and 5 of 5 fragmented unicast ones.
+  Redirecting those fragments in an earlier filter would let a guest bypass its rate limit. The script is `accepting_filter_drops_multicast_fragments`.
 
 ## A firewall's reload
 

@@ -7,8 +7,8 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| [A macvlan joins the fragments of two tenants](bugs/reassembly-joins-fragments-of-two-tenants.md) | `isolation/reassembly_joins_fragments_of_two_tenants` | |
-| [A guest's fragments fill the host's reassembly queues](bugs/guest-fragments-block-host-reassembly.md) | `isolation/guest_fragments_block_host_reassembly` | |
+| [A macvlan joins the fragments of two tenants](bugs/reassembly-joins-fragments-of-two-tenants.md) | | only without tcx, which the kernel of the tests has |
+| [A guest's fragments fill the host's reassembly queues](bugs/guest-fragments-block-host-reassembly.md) | | the same |
 
 ## A reused VNI can join two tenants
 
@@ -103,6 +103,7 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 | [A guest reads a broadcast twice after a restart of every node](blackbox-final-check.md#a-broadcast-twice-after-a-restart-of-every-node) | | seen once, in `test/blackbox`; the cause is only read |
 | A crash during a paused migration within one rack | | a design limit: the frames are in memory |
 | A deletion supersedes a destination's guest | | it does not reproduce, so the manual omits it. `lifecycle/deletion_supersedes_destination_guest` has the trigger, and passes. So did six variants, with a restart of either rack process or without `ip` |
+| [Fragmented multicast behind an accepting tc filter](fail-closed-interfaces.md#rules-that-name-no-device) | `forwarding/accepting_filter_drops_multicast_fragments` | |
 | [A QEMU guest stalls after `vm prepare`](bugs/qemu-guest-panics.md#a-stall-without-a-panic) | | `TestQEMUGuestGetsLeaseAndMigrates` failed once, and 88 repetitions did not |
 | A restart of a rack process | `lifecycle/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | [A migration without a pause loses frames](bugs/k62-migration-without-pause-loses-frames.md) | `lifecycle/migration_without_pause_loses_frames` | a design limit |

@@ -89,7 +89,6 @@ type tapDevice struct {
 func (device tapDevice) GetMaxMTU() int { return device.maxMTU }
 
 func (device tapDevice) Watch(reader driver.DeviceReader) error {
-	reader.MTU = device.maxMTU
 	return device.driver.WatchDevice(device.Descriptor, reader)
 }
 

@@ -5,4 +5,6 @@
 - **Got:** The host receives 0 of 5 fragmented datagrams from the underlay, and another tenant's guest behind such a filter delivers 0 of 5 fragmented broadcasts. 0.4 fails too.
 - **Cause:** As in [the joined fragments](reassembly-joins-fragments-of-two-tenants.md), the macvlan queues them in the host's network namespace. `/proc/net/sockstat` shows the 4 MiB of `ipfrag_high_thresh` in use.
 
-Found by a tester (a model). Open. `test/bugs/isolation/guest_fragments_block_host_reassembly.py` fails in 5 of 5 runs, and its control passes.
+Found by a tester (a model). `test/bugs/isolation/guest_fragments_block_host_reassembly.py` failed in 5 of 5 runs, and its control passes.
+
+From Linux 6.6 it is fixed by [the program that drops those fragments](reassembly-joins-fragments-of-two-tenants.md).

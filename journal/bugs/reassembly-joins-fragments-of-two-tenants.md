@@ -1,9 +1,17 @@
-# A macvlan joins the IPv4 fragments of two tenants
+# The host joins the IPv4 fragments of two tenants
 
-- **Promise:** S1.
-- **Trigger:** Two `--interface` guests of one server are behind accepting tc filters, in different tenant segments, with the same IP. A broadcast of the first loses its first fragment, as in a policer. The second broadcasts a datagram with the same IP ID.
-- **Got:** A guest of the second tenant receives the first one's last fragment as part of that datagram. `--ips` does not prevent it.
-- **Cause:** From knowledge of the kernel, not traced: a macvlan reassembles multicast by `ip_check_defrag`, in queues of the host's network namespace whose key has no interface.
-- **Earlier builds:** 0.4 leaks only a result within the MTU, as from a guest with an MTU of 576. Fragments of full size leak since cac8cab8, which forwards a larger result instead of dropping it.
+Found by a tester (a model). **Promise:** S1.
 
-Found by a tester (a model). Open. `test/bugs/isolation/reassembly_joins_fragments_of_two_tenants.py` fails in 5 of 5 runs, and its control passes.
+**How it showed:** two guests of one server had the same IP in different tenant segments, each behind an accepting tc filter. The first lost a fragment of a broadcast, and the second sent one with the same IP ID. Its neighbor got 1,200 bytes of the first tenant's payload.
+
+**Cause:** a macvlan reassembles IPv4 multicast in the queues of the host's network namespace, whose key has no interface. A result above the MTU was dropped, but a smaller one was always forwarded.
+
+**A failed attempt** made it common. cac8cab8 fragmented the larger results again, to fix `accepting_filter_drops_multicast_fragments`. It assumed that a reassembled packet is from one guest. It is undone.
+
+**Fix:** before an interface gets its macvlan, a tcx program starts to drop those fragments. Redirecting them instead would bypass the other filter.
+
+**Cost:** they are also dropped behind a filter that does not accept, and after the filter's removal, because the macvlan stays.
+
+**Remains:** without tcx or `CAP_SYS_ADMIN`, a result within the MTU is still forwarded. No tc filter can precede one of priority 1, which `bandwidth` uses.
+
+**Test:** `test/bugs/isolation/reassembly_joins_fragments_of_two_tenants.py`.

@@ -20,8 +20,6 @@ const (
 type DeviceReader struct {
 	// VNI is the tenant segment of the device.
 	VNI fabric.VNI
-	// MTU, unless it is zero, is that of packet.SplitReassembled.
-	MTU int
 	// HandleFrame gets a frame that is valid only during the call. It reached the device after sentAfter,
 	// which is long ago if the process has been paused.
 	HandleFrame func(now, sentAfter fabric.Instant, frame []byte)
@@ -106,12 +104,10 @@ func (driver *Driver) readDevice(descriptor int) {
 			}
 			return
 		}
-		now, isFurtherSegment, count := Now(), false, 0
-		packet.SplitOffloaded(buffer[:size], func(frame []byte) {
-			if isFurtherSegment && reader.ForwardSegment(now, frame) {
-				count++
-			} else {
-				count += packet.SplitReassembled(frame, reader.MTU, func(fragment []byte) { reader.HandleFrame(now, sentAfter, fragment) })
+		now, isFurtherSegment := Now(), false
+		count := packet.SplitOffloaded(buffer[:size], func(frame []byte) {
+			if !isFurtherSegment || !reader.ForwardSegment(now, frame) {
+				reader.HandleFrame(now, sentAfter, frame)
 			}
 			isFurtherSegment = reader.ForwardSegment != nil
 		})

@@ -20,14 +20,18 @@ const (
 	tcxNext = -1
 )
 
-// loadMarkerProgram fails without CAP_SYS_ADMIN, because the process could then attach the program, but never find and remove it.
-var loadMarkerProgram = sync.OnceValues(func() (*ebpf.Program, error) {
+// loadProgram fails without CAP_SYS_ADMIN, because the process could then attach the program, but never find and remove it.
+func loadProgram(name string, instructions asm.Instructions) (*ebpf.Program, error) {
 	if _, err := ebpf.ProgramGetNextID(0); errors.Is(err, unix.EPERM) {
 		return nil, err
 	}
-	return ebpf.NewProgram(&ebpf.ProgramSpec{Name: markerProgramName, Type: ebpf.SchedCLS, Instructions: asm.Instructions{
+	return ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS, Instructions: instructions})
+}
+
+var loadMarkerProgram = sync.OnceValues(func() (*ebpf.Program, error) {
+	return loadProgram(markerProgramName, asm.Instructions{
 		asm.Mov.Imm(asm.R2, unix.PACKET_OTHERHOST), asm.FnSkbChangeType.Call(), asm.Mov.Imm(asm.R0, tcxNext), asm.Return(),
-	}})
+	})
 })
 
 // visitPrograms calls visit for each program with name that any rack process has attached to the interface with index.
@@ -49,12 +53,13 @@ func visitPrograms(index int, name string, visit func(program *ebpf.Program) err
 	return err
 }
 
-func addMarker(index int) error {
-	hasMarker := false
-	if err := visitPrograms(index, markerProgramName, func(*ebpf.Program) error { hasMarker = true; return nil }); err != nil || hasMarker {
+// addProgram puts the result of load first, unless the interface has a program with name.
+func addProgram(index int, name string, load func() (*ebpf.Program, error)) error {
+	hasProgram := false
+	if err := visitPrograms(index, name, func(*ebpf.Program) error { hasProgram = true; return nil }); err != nil || hasProgram {
 		return err
 	}
-	program, err := loadMarkerProgram()
+	program, err := load()
 	if err != nil {
 		return err
 	}
@@ -68,7 +73,7 @@ func removePrograms(index int, name string) error {
 }
 
 func removeAllPrograms(index int) error {
-	return errors.Join(removePrograms(index, redirectorProgramName), removePrograms(index, markerProgramName))
+	return errors.Join(removePrograms(index, redirectorProgramName), removePrograms(index, fragmentProgramName), removePrograms(index, markerProgramName))
 }
 
 // changeInterface calls change in the network namespace, with the index of the device's interface.
@@ -86,7 +91,7 @@ func (device *Device) changeInterface(change func(index int) error) error {
 func (device *Device) markFrames() {
 	if !device.redirection.isMarked {
 		// It fails only without tcx or CAP_SYS_ADMIN, or if the interface is gone.
-		_ = device.changeInterface(addMarker)
+		_ = device.changeInterface(func(index int) error { return addProgram(index, markerProgramName, loadMarkerProgram) })
 		device.redirection.isMarked = true
 	}
 }

@@ -36,8 +36,9 @@ type redirection struct {
 	wasRedirected, wasUp bool
 	// formerGroup is its device group then, or the default if that was redirectedGroup.
 	formerGroup int
-	isMarked    bool
-	redirector  redirectorState
+	// isMarked and dropsFragments mean that this process has tried to add that program.
+	isMarked, dropsFragments bool
+	redirector               redirectorState
 }
 
 func getOwnName(guestIndex int) string { return fmt.Sprint(ownNamePrefix, guestIndex) }
@@ -215,7 +216,7 @@ func (device *Device) repairRedirection() (err error) {
 func (device *Device) repairLinks(guest, own netlink.Link) error {
 	redirection := device.redirection
 	handle, firewallErr := redirection.handle, redirection.firewall.repairRulesIfDue()
-	if err := errors.Join(redirection.redirectInput(own, redirection.guestIndex, firewallErr), device.redirectGuest(guest, firewallErr)); err != nil {
+	if err := errors.Join(redirection.redirectInput(own, redirection.guestIndex, firewallErr, func() {}), device.redirectGuest(guest, firewallErr)); err != nil {
 		return err
 	}
 	if own.Attrs().Flags&net.FlagUp == 0 {
@@ -237,7 +238,7 @@ func joinRedirectedGroup(handle *netlink.Handle, member netlink.Link) error {
 }
 
 // redirectInput needs netfilter, whose repair has returned firewallErr, only behind another program's tc filter.
-func (redirection *redirection) redirectInput(from netlink.Link, toIndex int, firewallErr error) error {
+func (redirection *redirection) redirectInput(from netlink.Link, toIndex int, firewallErr error, prepareMacvlan func()) error {
 	handle, attributes := redirection.handle, from.Attrs()
 	if err := joinRedirectedGroup(handle, from); err != nil {
 		return err
@@ -252,6 +253,7 @@ func (redirection *redirection) redirectInput(from netlink.Link, toIndex int, fi
 	// The notifications of the macvlan have another index.
 	redirection.monitor.invalidateInterface(attributes.Index)
 	if err = firewallErr; err == nil {
+		prepareMacvlan()
 		err = redirectByMacvlan(handle, attributes.Index, toIndex)
 	}
 	if err != nil {

@@ -24,13 +24,9 @@ const (
 
 // addRedirector runs in the network namespace. A program of an earlier process may name another device, so it is replaced.
 func addRedirector(fromIndex, toIndex int) error {
-	// Its error means that this process could not remove a program.
-	if _, err := loadMarkerProgram(); err != nil {
-		return err
-	}
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: redirectorProgramName, Type: ebpf.SchedCLS, Instructions: asm.Instructions{
+	program, err := loadProgram(redirectorProgramName, asm.Instructions{
 		asm.Mov.Imm(asm.R1, int32(toIndex)), asm.Mov.Imm(asm.R2, 0), asm.FnRedirect.Call(), asm.Return(),
-	}})
+	})
 	if err != nil {
 		return err
 	}
@@ -63,7 +59,7 @@ func (device *Device) redirectGuest(guest netlink.Link, firewallErr error) error
 			return joinRedirectedGroup(redirection.handle, guest)
 		}
 	}
-	if err := redirection.redirectInput(guest, redirection.ownIndex, firewallErr); err != nil || redirection.redirector == redirectorAbsent {
+	if err := redirection.redirectInput(guest, redirection.ownIndex, firewallErr, device.dropMulticastFragments); err != nil || redirection.redirector == redirectorAbsent {
 		return err
 	}
 	err := device.changeInterface(func(index int) error { return removePrograms(index, redirectorProgramName) })

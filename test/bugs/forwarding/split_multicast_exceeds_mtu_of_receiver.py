@@ -3,7 +3,7 @@
 
 Both guests have an MTU of 1300, and the sender's interface has 1390.
 
-Cause: packet.SplitReassembled uses the MTU of the interface, and not the size of the guest's fragments. --control omits the filter.
+Cause: such fragments are dropped, and splitting a reassembled datagram at the MTU of the interface would fail here too. --control omits the filter.
 """
 import socket
 import time

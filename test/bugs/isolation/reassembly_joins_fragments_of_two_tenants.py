@@ -5,7 +5,7 @@ Two guests of one server are in different tenant segments, and have the same IP.
 is lost, as in a policer. The second then broadcasts one with the same IP ID, and its neighbor receives the first tenant's payload.
 
 Cause: each macvlan reassembles IPv4 multicast (ip_check_defrag) in the queues of the host's network namespace, whose key has no interface.
-A result within the MTU is forwarded as it is, and a larger one by packet.SplitReassembled. --control uses different IP IDs.
+--control uses different IP IDs.
 """
 import struct
 import time
