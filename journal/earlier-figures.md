@@ -349,3 +349,23 @@ The host was busy, so compare runs of similar steal time.
 
 **On this load, 0.5 is no faster than 0.4, and costs more:** 7 MB per switch, mostly for the [index of IPs](ip-owner-function.md), and 1 to 2 more cores. Neither keeps its deadlines reliably under heavy steal time.
 [Three more pairs](first-fixes-of-0.5.md#the-reference-fabric), of an earlier build, had no violation in 0.5 and one run with late moves in 0.4.
+
+## The reference fabric at 2698a428
+
+| figure | limit | 0.4 | 0.5 (nice 10) |
+|---|---|---|---|
+| steal time, s | | 313, 81, 285 | 132, 148, 5 |
+| violations | 0 | 0, 0, 0 | 0, 0, 0 |
+| false detections | | 152, 0, 461 | 90, 528, 1 |
+| outage, max, ms | 500 | 234, 63, 425 | 117, 87, 102 |
+| detection to last switch, max, ms | 500 | 400, 249, 298 | 129, 263, 278 |
+| move to last switch, p50, ms | | 96, 58, 76 | 63, 64, 58 |
+| p99, ms | 1,000 | 451, 117, 476 | 255, 272, 101 |
+| p99 during a resync, ms | 1,000 | 460, 227, 277 | 290, 253, 180 |
+| `move_blackout_ms`, p99 | | 175, 52, 297 | 115, 133, 58 |
+| reflector restart, empty disk, s | 10 | 6.5, 4.3, 4.5 | 4.3, 4.3, 4.3 |
+| restarted switch's `forwarding_s` | | 2.8, 2.1, 2.2 | 0.73, 0.54, 0.54 |
+| cold start, s | | 61, 46, 45 | 58, 62, 53 |
+| RSS, median switch, MB | | 60, 60, 60 | 64, 64, 64 |
+| RSS, median reflector, MB | | 224, 222, 221 | 252, 251, 251 |
+| cores | | 20.4, 19.0, 20.1 | 21.1, 20.6, 19.6 |
