@@ -22,7 +22,6 @@ Each test is a row of that file, unless it is a Go test. `AREA/NAME` is a script
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| [A provisional table answers Host Unreachable for a host that exists](bugs/provisional-table-rejects-existing-host.md) | `recovery/provisional_table_rejects_existing_host` | |
 | A restarted node skips the far side of a partition | | [a design limit](bugs/k08-recovery-skips-source-after-brief-heal.md): that side may be dead. Each saved scenario now passes |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion`, `recovery/answer_precedes_rack_without_link` | |
 | A deleted address returns without evidence | `deleted-address-returns-without-evidence` | [no node can tell](indistinguishable-histories.md#a-deleted-address-whose-rack-has-no-witness) |

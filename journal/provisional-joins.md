@@ -62,6 +62,7 @@ Late seeds among the 55 of `--focus dense --seed 971000000 --count 1500`, on whi
 
 In 18 of the 27 late joins that remain the switch had restarted, and in 7 more it had left some tenant segment. Even the rejected variant, which waits for no silent source at all, left 0.9% on its own seeds.
 From seed 1051000000, of which some failures were read during the work, 2,500 seeds went from 76 late to 41, before the last two restrictions of the design.
+On main afterwards, 3,000 more fresh seeds from 1081000000 had 54 late ones, 1.8%, and no wrong answer.
 
 No seed of 1,500 default ones failed. With and without these changes, 600 `split` seeds, 400 `recovery` ones and 300 with `--routing --ip-reuse` pass, and the same one of 400 `on_demand` ones is late.
 

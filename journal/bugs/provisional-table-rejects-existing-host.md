@@ -6,6 +6,6 @@
 
 **Cause:** `IsIPResolved` ignores `isProvisional`, unlike `IsResolved`. So `advanceSearch` takes the end of its search for an absence.
 
-**Fix:** none yet. That error could require a table that is not provisional.
+**Fix:** that error requires a table that is not provisional. Until then the packets are dropped.
 
 **Test:** `recovery/provisional_table_rejects_existing_host`.

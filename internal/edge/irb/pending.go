@@ -191,7 +191,7 @@ func (r *Router) advanceSearch(now fabric.Instant, current *search) {
 			r.dropFrame(now, q.frame, node.DropWrongNetwork)
 		case !isExpired:
 			r.route(now, q)
-		case isResolved && r.IsOnline && current.isFlooded && r.Networks.StartRoutes(q.network):
+		case isResolved && !tenant.IsProvisional() && r.IsOnline && current.isFlooded && r.Networks.StartRoutes(q.network):
 			r.rejectFrame(now, q, node.DropUnknownAddress, packet.ICMPHostUnreachable)
 		default:
 			// The host may well exist, and an error would abort its connections.
